@@ -79,7 +79,7 @@ final class PeerSessions {
     message.putInt(
         offset + Messages.TYPE_OFFSET,
         switch (request.getType()) {
-          case WITHDRAWAL, FILL, SETTLEMENT, MASS_CANCEL ->
+          default ->
               throw new IllegalArgumentException(
                   "the peer has no request type " + request.getType());
           case ORDER -> Messages.TYPE_ORDER;

@@ -10,8 +10,8 @@ import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.Side;
-import dev.orderpipe.workload.RequestType;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.generator.Range;
 import dev.orderpipe.workload.generator.RequestId;
@@ -189,7 +189,7 @@ public final class ClientApiBenchmark {
 
   private Content createContent(Workload workload, long number) {
     GeneratedRequest source = new GeneratedRequest(workload).moveTo(number);
-    boolean isOrder = source.getType() != RequestType.CANCEL;
+    boolean isOrder = source.getType() != RecordType.CANCEL;
     return new Content(
         isOrder,
         source.getAccount(),

@@ -1,77 +1,93 @@
 package dev.orderpipe.benchmarks.storage;
 
+import dev.orderpipe.client.Request;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Sessions;
-import dev.orderpipe.protocol.TextField;
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.ConfigureEncoder;
 import dev.orderpipe.protocol.record.EndOfDayEncoder;
 import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.record.RequestEncoder;
 import dev.orderpipe.protocol.record.SessionOpenedEncoder;
-import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.protocol.record.TradingDayChangedEncoder;
+import dev.orderpipe.protocol.record.UndatedIdLimitEncoder;
+import dev.orderpipe.workload.generator.Brokerage;
 import dev.orderpipe.workload.generator.GeneratedRequest;
-import dev.orderpipe.workload.generator.RequestId;
+import dev.orderpipe.workload.generator.RequestDays;
 import dev.orderpipe.workload.generator.Workload;
-import java.util.function.IntPredicate;
+import dev.orderpipe.workload.load.BrokerageSetup;
+import dev.orderpipe.workload.load.RequestFactory;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes a workload as the batches that the sequencer would log. The sessions take turns. */
 final class LoggedTraffic {
   static final int BATCH_SIZE = 200;
   static final int CHECKPOINT_INTERVAL = 4_000_000;
 
+  private static final int FIRST_EPOCH_DAY = 20_000;
+  private static final long MICROS_PER_REQUEST = 2;
   private static final int SESSION_COUNT = 10;
   private static final int RUN_LENGTH = BATCH_SIZE / SESSION_COUNT;
 
   private final BatchWriter batch = new BatchWriter(Limits.MAX_DATAGRAM_BYTES);
   private final Buffer buffer = batch.getBuffer();
   private final BatchReader reader = new BatchReader();
-  private final RequestEncoder encoder = new RequestEncoder();
-  private final TextField idText = new TextField();
-  private final TextField orderIdText = new TextField();
-  private final TextField text = new TextField();
+  private final Request content = new Request();
+  private final Queue<byte[]> commands = new ArrayDeque<>();
   private final long[] requestNumbers = new long[1 + SESSION_COUNT];
   private final Workload workload;
   private final GeneratedRequest request;
-  private final RequestId id;
+  private final RequestDays days;
+  private final RequestFactory factory;
+  private final @Nullable BrokerageSetup setup;
   private final long maxOpenOrders;
   private final long recordsPerDay;
   private final long massCancelStart;
-  private final IntPredicate isDated;
 
   private long recordCount;
   private long requestCount;
-  private int fundedAccountCount;
+  private int setupCount;
   private int massCancelCount;
-  private int tradingDay = 1;
+  private int tradingDay = FIRST_EPOCH_DAY;
 
-  /** {@code isDated} selects the accounts whose requests have the current date. */
   LoggedTraffic(
       Workload workload,
+      long maxRequestCount,
       long maxOpenOrders,
       long recordsPerDay,
-      long massCancelStart,
-      IntPredicate isDated) {
-    this.isDated = isDated;
+      long massCancelStart) {
     this.workload = workload;
     this.maxOpenOrders = maxOpenOrders;
     this.recordsPerDay = recordsPerDay;
     this.massCancelStart = massCancelStart;
     request = new GeneratedRequest(workload);
-    id = new RequestId(workload);
+    days = new RequestDays(workload, maxRequestCount);
+    days.assignFirstDay(TradingDays.fromEpochDay(tradingDay));
+    factory = new RequestFactory(workload, days);
+    Brokerage brokerage = workload.getBrokerage();
+    setup =
+        brokerage == null ? null : new BrokerageSetup(brokerage, factory, /* partitionCount= */ 1);
+    if (setup != null) {
+      setup.forEachControl(this::queueCommand);
+      setup.forEachRunControl(/* isEnabled= */ true, this::queueCommand);
+    }
   }
 
   /** Returns the next batch, which is valid until the next call. */
   BatchReader createBatch() {
-    batch.beginBatch(recordCount + 1, 0);
+    batch.beginBatch(recordCount + 1, recordCount * MICROS_PER_REQUEST);
     int count = 0;
     if (recordCount == 0) {
       count = appendFirstRecords();
-    } else if (recordCount / recordsPerDay >= tradingDay) {
+    } else if (recordCount / recordsPerDay > tradingDay - FIRST_EPOCH_DAY) {
       count = appendEndOfDay();
+    } else if (!commands.isEmpty()) {
+      count = appendCommands();
     }
     recordCount += BATCH_SIZE;
     boolean hasCheckpoint = recordCount % CHECKPOINT_INTERVAL == 0;
@@ -97,14 +113,22 @@ final class LoggedTraffic {
       new SessionOpenedEncoder().wrap(buffer, batch.getBodyOffset()).sessionId(sessionId);
       batch.endRecord(RecordType.SESSION_OPENED);
     }
+    new SessionOpenedEncoder()
+        .wrap(buffer, batch.getBodyOffset())
+        .sessionId(Sessions.FIRST_OPERATOR);
+    batch.endRecord(RecordType.SESSION_OPENED);
+    new UndatedIdLimitEncoder()
+        .wrap(buffer, batch.getBodyOffset())
+        .maxUndatedIds(Integer.MAX_VALUE);
+    batch.endRecord(RecordType.UNDATED_ID_LIMIT);
     appendTradingDay();
-    return 2 + SESSION_COUNT;
+    return 4 + SESSION_COUNT;
   }
 
   private int appendEndOfDay() {
     batch.beginRun(Sessions.SEQUENCER, 0, 0);
     EndOfDayEncoder record = new EndOfDayEncoder().wrap(buffer, batch.getBodyOffset());
-    record.number(tradingDay).tradingDay(tradingDay++).operator("").cause("");
+    record.number(tradingDay - FIRST_EPOCH_DAY + 1).tradingDay(tradingDay++).operator("").cause("");
     batch.endRecord(EndOfDayEncoder.TEMPLATE_ID, record.encodedLength());
     appendTradingDay();
     return 2;
@@ -126,65 +150,42 @@ final class LoggedTraffic {
       if (i % RUN_LENGTH == 0) {
         batch.beginRun(sessionId, number, number - RUN_LENGTH);
       }
-      if (fundedAccountCount < workload.getAccounts().last()) {
-        appendFunding(++fundedAccountCount);
-      } else if (recordCount > massCancelStart && massCancelCount < fundedAccountCount) {
-        encoder
-            .encodeIdentity(
-                RecordType.MASS_CANCEL, ++massCancelCount, idText.copyFrom("mass-cancel"))
-            .appendTo(batch);
-      } else {
-        request.moveTo(requestCount++);
-        appendRequest();
-      }
+      createRequest().appendTo(batch);
     }
   }
 
-  private void appendFunding(int account) {
-    encoder
-        .encodeTransfer(
-            RecordType.DEPOSIT, account, idText.copyFrom("funding"), workload.getFunding(account))
-        .appendTo(batch);
+  private Request createRequest() {
+    int accountCount = workload.getAccounts().last();
+    if (setupCount < (setup == null ? accountCount : setup.getRequestCount())) {
+      return setup == null
+          ? factory.createFunding(++setupCount)
+          : setup.createRequest(setupCount++);
+    } else if (recordCount > massCancelStart && massCancelCount < accountCount) {
+      return content.setMassCancel(workload.getAccountId(++massCancelCount), "mass-cancel");
+    }
+    days.assignDays(request.moveTo(requestCount++), TradingDays.fromEpochDay(tradingDay));
+    return factory.createRequest(request);
   }
 
-  private void appendRequest() {
-    RecordType type = RecordType.valueOf(request.getType().name());
-    long account = request.getAccount();
-    idText.copyFrom(id.moveTo(request.getKey()));
-    if (type.hasOrderId()) {
-      orderIdText.copyFrom(id.moveTo(request.getOrderKey()));
+  private void queueCommand(Request command) {
+    batch.beginBatch(0, 0);
+    batch.beginRun(0, 0, 0);
+    int offset = batch.getLength();
+    command.appendTo(batch);
+    commands.add(Arrays.copyOfRange(buffer.byteArray(), offset, batch.getLength()));
+  }
+
+  /** Returns the number of records. */
+  private int appendCommands() {
+    int count = Math.min(commands.size(), BATCH_SIZE / 2);
+    batch.beginRun(Sessions.FIRST_OPERATOR, requestNumbers[0], requestNumbers[0]);
+    requestNumbers[0] += count;
+    for (int index = 0; index < count; index++) {
+      byte[] record = commands.remove();
+      Buffer source = new Buffer(0);
+      source.wrap(record);
+      batch.appendRecords(1, source, 0, record.length);
     }
-    switch (request.getType()) {
-      case ORDER ->
-          encoder.encodeOrder(
-              account,
-              idText,
-              text.copyFrom(request.getSymbol()),
-              request.isBuy() ? Side.BUY : Side.SELL,
-              request.getQuantity(),
-              request.getPrice());
-      case CANCEL -> {
-        String symbol = request.getCancelSymbol();
-        encoder.encodeCancel(
-            account,
-            idText,
-            orderIdText,
-            symbol == null ? null : text.copyFrom(symbol),
-            Side.NULL_VAL);
-      }
-      case FILL ->
-          encoder.encodeFill(
-              account, idText, orderIdText, request.getFillQuantity(), request.getFillPrice());
-      case DEPOSIT, WITHDRAWAL, SETTLEMENT ->
-          encoder.encodeTransfer(type, account, idText, request.getAmount());
-      case MASS_CANCEL -> encoder.encodeIdentity(type, account, idText);
-    }
-    if (request.getClient() != null) {
-      encoder.setClient(text.copyFrom(request.getClient()));
-    }
-    if (isDated.test((int) account)) {
-      encoder.setEpochDay(tradingDay).setOrderEpochDay(type == RecordType.FILL ? tradingDay : 0);
-    }
-    encoder.appendTo(batch);
+    return count;
   }
 }

@@ -23,6 +23,7 @@ import dev.orderpipe.stages.risk.RiskStateMachine;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.workload.generator.Range;
+import dev.orderpipe.workload.generator.Traffic;
 import dev.orderpipe.workload.generator.TrafficProfile;
 import dev.orderpipe.workload.generator.Workload;
 import java.io.IOException;
@@ -73,7 +74,7 @@ public final class StageBenchmark implements Agent, Callable<Integer> {
       description = "Cancels the orders of every account after so many requests.")
   private long massCancelStart = Long.MAX_VALUE;
 
-  @Option(names = "--dated-percent", description = "The share of accounts that date requests.")
+  @Option(names = "--dated-percent", description = "The share of IDs that have a date.")
   private int datedPercent = 100;
 
   @Option(names = "--order-only", description = "Omits the risk and reply stages.")
@@ -98,19 +99,20 @@ public final class StageBenchmark implements Agent, Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    Traffic shape = profile.getTraffic(requestCount);
     Workload workload =
         new Workload(
             new SplittableRandom().nextLong(),
-            profile.getTraffic(requestCount),
+            shape.withUndatedPercent(Math.max(100 - datedPercent, shape.undatedPercent())),
             new Range(1, 1),
             new Range(1, accountCount));
     traffic =
         new LoggedTraffic(
                 workload,
+                requestCount + 2L * BATCH_SIZE,
                 maxOpenOrders,
                 requestsPerDay,
-                massCancelStart,
-                account -> Math.floorMod(account, 100) < datedPercent)
+                massCancelStart)
             ::createBatch;
     laterBatch = traffic.get();
     batch = takeNextBatch();

@@ -7,6 +7,7 @@ import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.record.BatchLayout;
+import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.RecordType;
 import java.util.Objects;
 
@@ -38,6 +39,18 @@ public abstract sealed class RequestRecord permits CommandRequest {
     checkAtLeast("partition", partition, 0);
     this.partition = partition;
     return (Request) this;
+  }
+
+  public RecordType getType() {
+    return type;
+  }
+
+  /**
+   * Appends the encoded request to {@code batch}, for a tool that builds a log without a cluster.
+   */
+  public void appendTo(BatchWriter batch) {
+    batch.appendRecord(
+        type.getCode(), record, BODY_OFFSET, BatchLayout.getRecordLength(record, 0) - BODY_OFFSET);
   }
 
   int selectPartition(int partitionCount) {

@@ -1,5 +1,6 @@
 package dev.orderpipe.simulator;
 
+import dev.orderpipe.simulator.trading.DifferentialRun;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -50,6 +51,11 @@ public final class SimulatorCommand implements Callable<Integer> {
       description = "Run only the scenario of one-core machines with 100 or 200 gateways.")
   private boolean runsSmallMachines;
 
+  @Option(
+      names = "--stages",
+      description = "Compare only the state machines with the model of the trading rules.")
+  private boolean runsStagesOnly;
+
   @Option(names = "--scenario", description = "Run only this scenario: ${COMPLETION-CANDIDATES}.")
   private @Nullable NamedScenario scenario;
 
@@ -81,6 +87,9 @@ public final class SimulatorCommand implements Callable<Integer> {
   }
 
   private Map<String, Long> executeRun(SeedRun run) throws IOException {
+    if (runsStagesOnly) {
+      return new DifferentialRun(run.getSimulation()).execute();
+    }
     if (scenario != null) {
       return run.execute(scenario.createScenario(run.getSimulation().createRandom()));
     }

@@ -77,6 +77,11 @@ public final class BenchCommand implements Callable<Integer> {
     ClusterConfig config = directory.getDirectory().readConfig();
     LoadPlan plan = options.createPlan(getShare());
     LoadScope scope = createScope(config, plan);
+    if (plan.traffic().isBrokerage() && shareOptions != null) {
+      throw CommandException.forBadInput(
+          "--traffic brokerage cannot be shared, because its checker must see every reference"
+              + " price");
+    }
     options.checkSeriesWritable();
     PrintWriter output = spec.commandLine().getOut();
     output.printf(

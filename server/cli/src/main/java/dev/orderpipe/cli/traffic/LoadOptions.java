@@ -9,6 +9,7 @@ import dev.orderpipe.workload.send.GatewayGroup;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Help.Visibility;
@@ -97,7 +98,7 @@ public final class LoadOptions {
       phases = profile.insertSilence(phases);
       return new LoadPlan(
           seed + share.number() - 1,
-          profile.getTraffic(LoadPlan.countRequests(warmUpSeconds, phases)),
+          profile.getTraffic(LoadPlan.countRequests(warmUpSeconds, phases), Collections.max(rates)),
           warmUpSeconds,
           phases,
           Duration.ofSeconds(timeoutSeconds),

@@ -1,6 +1,6 @@
 package dev.orderpipe.workload.check;
 
-import dev.orderpipe.protocol.Partitions;
+import dev.orderpipe.workload.model.AccountSnapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,7 +29,7 @@ public final class FinalStateAudit {
 
   /** Takes the answer, given at {@code sequence}, to an account query. */
   public void checkAccount(int account, long sequence, AccountSnapshot snapshot) {
-    int partition = Partitions.getPartition(account, lastSequences.length);
+    int partition = model.getPartitionIndex(account);
     lastSequences[partition] = Math.max(lastSequences[partition], sequence);
     deferredStates.add(new FinalState(account, sequence, snapshot));
     if (deferredStates.size() >= sweepSize) {

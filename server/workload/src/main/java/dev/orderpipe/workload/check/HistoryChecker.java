@@ -11,6 +11,8 @@ import dev.orderpipe.workload.generator.Workload;
 import dev.orderpipe.workload.history.Answer;
 import dev.orderpipe.workload.history.AnswerCounts;
 import dev.orderpipe.workload.history.History;
+import dev.orderpipe.workload.model.AccountSnapshot;
+import dev.orderpipe.workload.model.BrokerModel;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -89,8 +91,13 @@ public final class HistoryChecker {
 
   /** Takes the answer, given at {@code sequence}, to an account query. */
   public void setInitialState(int account, long sequence, AccountSnapshot state) {
-    sorters[Partitions.getPartition(account, sorters.length)].startAfter(sequence);
+    sorters[model.getPartitionIndex(account)].startAfter(sequence);
     model.setInitialState(account, sequence, state);
+  }
+
+  /** Returns the model of {@code partition}, to which the caller applies a setup before the run. */
+  public BrokerModel getRules(int partition) {
+    return model.getRules(partition);
   }
 
   /** Takes the open orders that the memory of the risk replicas of {@code partition} holds. */
@@ -178,14 +185,15 @@ public final class HistoryChecker {
     counts.countAnswer(answer);
     if (answer.getReason().hasSequence()) {
       addDecision();
-    } else if (answer.getReason().outcome() == Outcome.REFUSED) {
+    } else if (answer.getReason().outcome() == Outcome.REFUSED
+        && request.getType().hasRequestId()) {
       refusals.addRefusal(nextNumber);
     }
   }
 
   private void addDecision() {
     int partition = getPartition();
-    model.prefetchAccount(request.getAccount());
+    model.prefetchAccount(request.getAccountNumber());
     gatewayOrder.checkDecision(partition, request, answer);
     if (!answer.isDuplicate()) {
       unservedDays[partition].addDecision(nextNumber, answer.getSequence());

@@ -1,7 +1,6 @@
 package dev.orderpipe.workload.check;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -26,16 +25,6 @@ final class KeySet {
     return key >= 0
         && key < pages.size() * KEYS_PER_PAGE
         && (getPage(key)[getWordIndex(key)] & (1L << key)) != 0;
-  }
-
-  void remove(long key) {
-    if (contains(key)) {
-      getPage(key)[getWordIndex(key)] ^= 1L << key;
-    }
-  }
-
-  void clear() {
-    pages.forEach(page -> Arrays.fill(page, 0));
   }
 
   private long[] getPage(long key) {

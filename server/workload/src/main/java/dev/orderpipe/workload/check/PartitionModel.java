@@ -2,41 +2,42 @@ package dev.orderpipe.workload.check;
 
 import dev.orderpipe.client.Request;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.workload.RequestType;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RequestVariants;
+import dev.orderpipe.protocol.record.TimeInForce;
+import dev.orderpipe.workload.RequestValues;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.generator.RequestDays;
-import dev.orderpipe.workload.generator.Workload;
 import dev.orderpipe.workload.history.Answer;
-import java.util.ArrayList;
-import java.util.List;
+import dev.orderpipe.workload.model.AccountSnapshot;
+import dev.orderpipe.workload.model.BrokerModel;
+import dev.orderpipe.workload.model.ModelAccount;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The business rules, applied to one partition. Shares no code with the stages. */
+/**
+ * A {@link BrokerModel} beside the dates and limits of one partition, as a client can know them.
+ */
 final class PartitionModel {
-  /** An accepted order whose date was later than the current one. */
-  private record EarlyOrder(GeneratedRequest request, ModelAccount account) {}
-
-  private final List<ModelAccount> accounts = new ArrayList<>();
-  private final ModelOrders openOrders = new ModelOrders();
-
-  /** Since the last change of {@link #currentDay}. They outlast an end of day. */
-  private final List<EarlyOrder> earlyOrders = new ArrayList<>();
-
+  private final BrokerModel rules = new BrokerModel();
+  private final RequestValues values = new RequestValues();
   private final KeySet recordedUndatedOrders = new KeySet();
-  private final Workload workload;
   private final RequestDays days;
   private final ControlLog controls;
   private final PartitionLimits limits;
   private int nextControlIndex;
   private int currentDay;
-  private long openOrderCount;
   private long uncheckedCount;
 
-  PartitionModel(Workload workload, RequestDays days, ControlLog controls, PartitionLimits limits) {
-    this.workload = workload;
+  PartitionModel(long accountCount, RequestDays days, ControlLog controls, PartitionLimits limits) {
+    rules.addNumberedAccounts(accountCount);
     this.days = days;
     this.controls = controls;
     this.limits = limits;
+  }
+
+  BrokerModel getRules() {
+    return rules;
   }
 
   PartitionLimits getLimits() {
@@ -50,10 +51,8 @@ final class PartitionModel {
 
   /** Takes the {@code state} that a query found at {@code sequence}, after the funding. */
   void addAccount(ModelAccount account, long sequence, AccountSnapshot state) {
-    account.setInitialState(sequence, state);
-    accounts.add(account);
-    openOrderCount += state.openOrderCount();
-    if (account.isFunded) {
+    rules.loadAccount(account, sequence, state);
+    if (state.balance() != 0) {
       limits.countFundedAccount();
     }
   }
@@ -68,10 +67,10 @@ final class PartitionModel {
     while (controls.getSequence(nextControlIndex) < sequence) {
       ControlLog.Entry entry = controls.getEntry(nextControlIndex++);
       if (entry.isEndOfDay()) {
-        expireOrders(entry.sequence());
+        rules.expireOrders(entry.sequence());
       } else {
         currentDay = entry.newDay();
-        earlyOrders.clear();
+        rules.changeDay(currentDay);
       }
     }
   }
@@ -80,11 +79,20 @@ final class PartitionModel {
    * Applies a request whose key is new, and returns the correct reason.
    *
    * @param account null if the account does not exist
+   * @param isFunded false if the partition held its limit of accounts when the run funded this one
    */
-  Reason applyRequest(GeneratedRequest request, @Nullable ModelAccount account, Answer answer) {
+  Reason applyRequest(
+      GeneratedRequest request, @Nullable ModelAccount account, boolean isFunded, Answer answer) {
     applyControlsBefore(answer.getSequence());
-    RequestType type = request.getType();
-    int day = days.getTradingDay(request);
+    RecordType type = request.getType();
+    int day = request.copyValuesTo(values, days).day;
+    if (type == RecordType.REFERENCE_PRICE) {
+      rules
+          .getControls()
+          .setReferencePrice(
+              Objects.requireNonNull(values.symbol), values.priceOrAmount, /* timeMicros= */ 0);
+      return Reason.OK;
+    }
     if (answer.getReason() == Reason.ORDER_DAY_REQUIRED && mayNeedOrderDay(request)) {
       uncheckedCount++;
       return Reason.ORDER_DAY_REQUIRED;
@@ -93,155 +101,56 @@ final class PartitionModel {
       return Reason.DAY_REQUIRED;
     }
     limits.countRecordedId(day == Request.UNDATED);
-    if (type == RequestType.ORDER && day == Request.UNDATED) {
+    if (type == RecordType.ORDER && day == Request.UNDATED) {
       recordedUndatedOrders.add(request.getKey());
-    } else if (type == RequestType.ORDER && day < currentDay) {
+    } else if (type == RecordType.ORDER
+        && day < currentDay
+        && RequestVariants.getTimeInForce(values.variant) != TimeInForce.GTC) {
       return Reason.DAY_CLOSED;
     }
     if (account == null) {
       return Reason.UNKNOWN_ACCOUNT;
     }
-    if (!account.isFunded && (type == RequestType.DEPOSIT || type == RequestType.FILL)) {
+    if (!isFunded && (type == RecordType.DEPOSIT || type == RecordType.FILL)) {
       limits.checkAccountLimitIsReached();
       uncheckedCount++;
       return Reason.TOO_MANY_ACCOUNTS;
     }
-    return switch (type) {
-      case ORDER -> applyOrder(request, day, account, answer);
-      case CANCEL -> applyCancel(request, day, account);
-      case DEPOSIT -> account.applyDeposit(request.getAmount());
-      case WITHDRAWAL -> account.applyWithdrawal(request.getAmount());
-      case SETTLEMENT -> account.applySettlement(request.getAmount());
-      case FILL -> applyFill(request, account);
-      case MASS_CANCEL -> applyMassCancel(account);
-    };
+    return type == RecordType.ORDER
+        ? applyOrder(account, answer)
+        : rules.applyRequest(values, account, Reason.OK);
   }
 
   /** The cluster cannot exclude that an unknown order ID is that of a dropped date's open order. */
   private boolean mayNeedOrderDay(GeneratedRequest request) {
-    return request.getType() == RequestType.FILL
+    return request.getType() == RecordType.FILL
         && request.isOrderUndated()
         && !recordedUndatedOrders.contains(request.getOrderKey());
   }
 
-  private boolean isUndatedIndexFull(RequestType type, Answer answer) {
+  private boolean isUndatedIndexFull(RecordType type, Answer answer) {
     boolean mayUseReserve =
-        type == RequestType.CANCEL || type == RequestType.MASS_CANCEL || type == RequestType.FILL;
-    return isFull(
-        limits.getUndatedIdState(mayUseReserve, answer.getSequence()),
-        answer.getReason() == Reason.DAY_REQUIRED);
-  }
-
-  private boolean isFull(PartitionLimits.State state, boolean isAnsweredAsFull) {
-    if (state == PartitionLimits.State.UNKNOWN && isAnsweredAsFull) {
+        type == RecordType.CANCEL || type == RecordType.MASS_CANCEL || type == RecordType.FILL;
+    PartitionLimits.State state = limits.getUndatedIdState(mayUseReserve, answer.getSequence());
+    if (state == PartitionLimits.State.UNKNOWN && answer.getReason() == Reason.DAY_REQUIRED) {
       uncheckedCount++;
       return true;
     }
     return state == PartitionLimits.State.FULL;
   }
 
-  private Reason applyOrder(GeneratedRequest order, int day, ModelAccount account, Answer answer) {
-    long quantity = order.getQuantity();
-    long price = order.getPrice();
-    if (quantity > Long.MAX_VALUE / price) {
-      return Reason.OVERFLOW;
-    }
-    if (quantity * price > account.balance - account.exposure) {
-      return Reason.INSUFFICIENT_FUNDS;
-    }
-    PartitionLimits.State state = limits.getOpenOrderState(openOrderCount);
-    if (state == PartitionLimits.State.FULL && limits.isOpenOrderLimitUnverified()) {
+  private Reason applyOrder(ModelAccount account, Answer answer) {
+    PartitionLimits.State state = limits.getOpenOrderState(rules.getOpenOrderCount());
+    boolean isFull =
+        state == PartitionLimits.State.FULL
+            || (state == PartitionLimits.State.UNKNOWN
+                && answer.getReason() == Reason.TOO_MANY_OPEN_ORDERS);
+    Reason reason =
+        rules.applyRequest(values, account, isFull ? Reason.TOO_MANY_OPEN_ORDERS : Reason.OK);
+    if (reason == Reason.TOO_MANY_OPEN_ORDERS
+        && (state == PartitionLimits.State.UNKNOWN || limits.isOpenOrderLimitUnverified())) {
       uncheckedCount++;
     }
-    if (isFull(state, answer.getReason() == Reason.TOO_MANY_OPEN_ORDERS)) {
-      return Reason.TOO_MANY_OPEN_ORDERS;
-    }
-    openOrder(order.getKey(), account, quantity * price);
-    if (day > currentDay) {
-      earlyOrders.add(
-          new EarlyOrder(new GeneratedRequest(workload).moveTo(order.getNumber()), account));
-    }
-    return Reason.OK;
-  }
-
-  private Reason applyCancel(GeneratedRequest cancel, int day, ModelAccount account) {
-    long openQuantity = openOrders.getOpenQuantity(cancel, account);
-    if (openQuantity == 0) {
-      openOrders.removeOrder(cancel.getOrderKey());
-      return Reason.UNKNOWN_ORDER;
-    }
-    if (day != Request.UNDATED && days.getOrderDay(cancel) > day) {
-      return Reason.UNKNOWN_ORDER;
-    }
-    if (cancel.hasWrongSymbol()) {
-      return Reason.ORDER_MISMATCH;
-    }
-    account.exposure -= openQuantity * cancel.getPrice();
-    closeOrder(cancel.getOrderKey(), account);
-    return Reason.OK;
-  }
-
-  /** Generated fills name their order's day as it was sent, and are too small to overflow. */
-  private Reason applyFill(GeneratedRequest fill, ModelAccount account) {
-    long openQuantity = openOrders.getOpenQuantity(fill, account);
-    long releasedQuantity = Math.min(fill.getFillQuantity(), openQuantity);
-    long value = fill.getFillQuantity() * fill.getFillPrice();
-    account.filledExposure += value;
-    account.exposure += value - releasedQuantity * fill.getPrice();
-    if (openQuantity == 0) {
-      return Reason.LATE_FILL;
-    }
-    if (releasedQuantity == openQuantity) {
-      closeOrder(fill.getOrderKey(), account);
-    } else {
-      openOrders.addPartialFill(fill.getOrderKey(), releasedQuantity);
-    }
-    return Reason.OK;
-  }
-
-  private Reason applyMassCancel(ModelAccount account) {
-    closeAllOrders(account);
-    account.massCancelCount++;
-    return Reason.OK;
-  }
-
-  private void expireOrders(long sequence) {
-    long[] openQuantities =
-        earlyOrders.stream()
-            .mapToLong(order -> openOrders.getOpenQuantity(order.request, order.account))
-            .toArray();
-    openOrders.clear();
-    accounts.stream()
-        .filter(account -> account.initialSequence < sequence)
-        .forEach(this::closeAllOrders);
-    for (int index = 0; index < openQuantities.length; index++) {
-      GeneratedRequest order = earlyOrders.get(index).request;
-      if (openQuantities[index] > 0) {
-        openOrder(
-            order.getKey(),
-            earlyOrders.get(index).account,
-            openQuantities[index] * order.getPrice());
-        openOrders.addPartialFill(order.getKey(), order.getQuantity() - openQuantities[index]);
-      }
-    }
-  }
-
-  private void openOrder(long key, ModelAccount account, long value) {
-    openOrders.addOrder(key, account);
-    account.exposure += value;
-    account.openOrderCount++;
-    openOrderCount++;
-  }
-
-  private void closeOrder(long key, ModelAccount account) {
-    openOrders.removeOrder(key);
-    account.openOrderCount--;
-    openOrderCount--;
-  }
-
-  private void closeAllOrders(ModelAccount account) {
-    openOrderCount -= account.openOrderCount;
-    account.exposure = account.filledExposure;
-    account.openOrderCount = 0;
+    return reason;
   }
 }

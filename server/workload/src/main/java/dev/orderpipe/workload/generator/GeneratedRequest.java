@@ -1,7 +1,13 @@
 package dev.orderpipe.workload.generator;
 
+import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Money;
-import dev.orderpipe.workload.RequestType;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.Side;
+import dev.orderpipe.workload.RequestValues;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +28,7 @@ public final class GeneratedRequest {
     "AAPL", "MSFT", "NVDA", "AMZN", "BRK.B", "F", "GE", "JPM", "7203.T", "SAP.DE", "00700.HK"
   };
 
+  private static final int NOT_DRAWN = -1;
   private static final String OPTION_SYMBOL = "AAPL  270115C00150000";
   private static final String[] CLIENTS = {"desk-a", "desk-b", "router"};
 
@@ -33,15 +40,23 @@ public final class GeneratedRequest {
   private static final long DEFECT_MASK = 0b1111 << 5;
 
   private final Workload workload;
+  private final @Nullable Brokerage brokerage;
   private long number;
+  private int accountNumber;
   private long key;
   private long orderKey;
-  private RequestType type = RequestType.ORDER;
+  private RecordType type = RecordType.ORDER;
   private boolean isRetry;
   private boolean isExcessOrder;
 
   public GeneratedRequest(Workload workload) {
     this.workload = workload;
+    brokerage = workload.getBrokerage();
+  }
+
+  /** Returns the symbols that traffic of credit accounts uses. */
+  public static List<String> listSymbols() {
+    return Stream.concat(Stream.of(SYMBOLS), Stream.of(OPTION_SYMBOL)).toList();
   }
 
   /** Selects the request with {@code newNumber}, counted from 0, and returns this view. */
@@ -54,8 +69,9 @@ public final class GeneratedRequest {
       key = keys.getRetriedKey(key);
     }
     orderKey = keys.getOrderKey(key);
-    type = keys.getType(key);
-    isExcessOrder = keys.isExcessOrder(key);
+    type = brokerage == null ? keys.getType(key) : brokerage.selectType(key, keys.getType(key));
+    isExcessOrder = brokerage == null && keys.isExcessOrder(key);
+    accountNumber = NOT_DRAWN;
     return this;
   }
 
@@ -78,7 +94,7 @@ public final class GeneratedRequest {
   /** Returns whether this reuses an ID with the opposite side of an order, or as another client. */
   public boolean isAltered() {
     return isRetry
-        && (getType() == RequestType.ORDER || isAlteredByClient())
+        && (getType() == RecordType.ORDER || isAlteredByClient())
         && workload.draw(Draw.ALTERATION, number, 8) == 0;
   }
 
@@ -88,7 +104,7 @@ public final class GeneratedRequest {
   }
 
   public boolean isOrderUndated() {
-    return workload.drawIsUndated(orderKey);
+    return workload.drawIsUndated(getNamedKey());
   }
 
   /**
@@ -102,7 +118,7 @@ public final class GeneratedRequest {
     return CLIENTS[(client + (isAltered() ? 1 : 0)) % CLIENTS.length];
   }
 
-  public RequestType getType() {
+  public RecordType getType() {
     return type;
   }
 
@@ -111,14 +127,58 @@ public final class GeneratedRequest {
     if (isRetry && workload.getColdGatewayId() != 0) {
       return workload.getColdGatewayId();
     }
-    if (isRetry || workload.draw(Draw.REROUTING, key, 32) == 0) {
+    if (isRetry || (workload.draw(Draw.REROUTING, key, 32) == 0 && brokerage == null)) {
       return workload.drawGatewayId(~number);
     }
     return workload.drawGatewayId(orderKey);
   }
 
+  /** Returns one of {@link Workload#getAccounts}, or 0 if the account does not exist. */
+  public int getAccountNumber() {
+    if (accountNumber == NOT_DRAWN) {
+      accountNumber = hasDefect(Draw.UNKNOWN_ACCOUNT) ? 0 : workload.drawAccount(orderKey);
+    }
+    return accountNumber;
+  }
+
+  /** The account of a reference price only selects its partition. */
   public long getAccount() {
-    return hasDefect(Draw.UNKNOWN_ACCOUNT) ? Long.MAX_VALUE - key : workload.drawAccount(orderKey);
+    return getAccountNumber() == 0 ? Long.MAX_VALUE - key : workload.getAccountId(accountNumber);
+  }
+
+  /** Returns the key whose ID is the order ID: that of the order, or of its replace. */
+  public long getNamedKey() {
+    return workload.getKeys().getNamedKey(key);
+  }
+
+  /** Sets all values of {@code target} that a gateway sends, and returns it. */
+  public RequestValues copyValuesTo(RequestValues target, RequestDays days) {
+    target.reset(type, getAccount());
+    target.key = key;
+    target.orderKey = getNamedKey();
+    target.day = days.getTradingDay(this);
+    target.orderDay = type.isVenueEvent() ? days.getOrderDay(this) : 0;
+    if (brokerage != null) {
+      brokerage.addValues(this, target);
+      return target;
+    }
+    target.client = getClient();
+    switch (type) {
+      case ORDER -> {
+        target.symbol = getSymbol();
+        target.side = isBuy() ? Side.BUY : Side.SELL;
+        target.quantity = getQuantity();
+        target.priceOrAmount = getPrice();
+      }
+      case CANCEL -> target.symbol = getCancelSymbol();
+      case FILL -> {
+        target.quantity = getFillQuantity();
+        target.priceOrAmount = getFillPrice();
+      }
+      case MASS_CANCEL -> {}
+      default -> target.priceOrAmount = getAmount();
+    }
+    return target;
   }
 
   /** Returns the key of the order that a cancel or fill names, or the key of any other request. */
@@ -140,8 +200,8 @@ public final class GeneratedRequest {
     return (workload.drawVariant(key) & CANCEL_SYMBOL_BIT) == 0 ? null : getSymbol();
   }
 
-  public boolean hasWrongSymbol() {
-    return type == RequestType.CANCEL && hasVariantDefect();
+  private boolean hasWrongSymbol() {
+    return type == RecordType.CANCEL && hasVariantDefect();
   }
 
   public boolean isBuy() {
@@ -170,12 +230,12 @@ public final class GeneratedRequest {
   }
 
   public long getAmount() {
-    if (type == RequestType.WITHDRAWAL && hasVariantDefect()) {
+    if (type == RecordType.WITHDRAWAL && hasVariantDefect()) {
       return Long.MAX_VALUE;
     }
     return 1L
         + workload.draw(
-            Draw.AMOUNT, key, type == RequestType.SETTLEMENT ? MAX_SETTLEMENT : MAX_DEPOSIT);
+            Draw.AMOUNT, key, type == RecordType.SETTLEMENT ? MAX_SETTLEMENT : MAX_DEPOSIT);
   }
 
   private boolean isAlteredByClient() {
@@ -197,7 +257,12 @@ public final class GeneratedRequest {
 
   @Override
   public String toString() {
-    return "request %d (%s, gateway %d, account %d, ID %s)"
-        .formatted(number, getType(), getGatewayId(), getAccount(), formatId());
+    return "request %d (%s, gateway %d, account %s, ID %s)"
+        .formatted(
+            number,
+            type.name().toLowerCase(Locale.ROOT),
+            getGatewayId(),
+            AccountIds.format(getAccount()),
+            formatId());
   }
 }

@@ -1,6 +1,6 @@
 package dev.orderpipe.workload.generator;
 
-import dev.orderpipe.workload.RequestType;
+import dev.orderpipe.protocol.record.RecordType;
 import java.util.random.RandomGenerator;
 
 /**
@@ -22,15 +22,20 @@ final class KeySpace {
   private final boolean coldRetries;
   private final int firstRetrySlot;
   private final int firstStormSlot;
+  private final int repeatableSlotCount;
   private int massCancelSlot = -1;
+  private long expectedOpenOrderCount;
   private final SeededHash permutationChoices;
   private final SeededHash repeatableSlots;
   private final SeededHash retryAges;
   private final byte[][] permutations = new byte[PERMUTATION_COUNT][];
-  private final RequestType[] typesBySlot = new RequestType[BLOCK_SIZE];
+  private final RecordType[] typesBySlot = new RecordType[BLOCK_SIZE];
 
   /** By slot, a cancel's or fill's key minus that of its order. 0 for the other types. */
   private final long[] orderDistances = new long[BLOCK_SIZE];
+
+  /** By slot, {@link #orderDistances} less that of the replace, if the request names one. */
+  private final long[] namedDistances = new long[BLOCK_SIZE];
 
   KeySpace(Traffic traffic, RandomGenerator random) {
     mix = traffic.mix();
@@ -48,16 +53,53 @@ final class KeySpace {
     for (int index = 0; index < PERMUTATION_COUNT; index++) {
       permutations[index] = createPermutation(random);
     }
+    repeatableSlotCount = traffic.isBrokerage() ? Brokerage.FIRST_PRICE_SLOT : firstRetrySlot;
+    if (traffic.isBrokerage()) {
+      expectedOpenOrderCount = Brokerage.assignSlots(this);
+    } else {
+      assignOrderSlots();
+      assignBackOfficeSlots(mix.backOffice());
+    }
+  }
+
+  /** Makes {@code slot} name the order in {@code orderSlot}, {@code ageBlocks} earlier. */
+  void assignSlot(int slot, RecordType type, int orderSlot, long ageBlocks) {
+    typesBySlot[slot] = type;
+    orderDistances[slot] = ageBlocks * BLOCK_SIZE + slot - orderSlot;
+    namedDistances[slot] = orderDistances[slot];
+  }
+
+  /**
+   * Makes an assigned {@code slot} name its order by the ID of the replace in {@code replaceSlot}.
+   */
+  void nameReplace(int slot, int replaceSlot) {
+    namedDistances[slot] = orderDistances[slot] - orderDistances[replaceSlot];
+  }
+
+  /** Returns the lifetime of the order at {@code index} among the {@code count} that end. */
+  long getLifetimeBlocks(int index, int count) {
+    double ratio = (double) mix.maxOrderLifetime() / mix.minOrderLifetime();
+    double exponent = (index + 0.5) / count;
+    return Math.max(
+        1, Math.round(mix.minOrderLifetime() * StrictMath.pow(ratio, exponent) / BLOCK_SIZE));
+  }
+
+  private void assignOrderSlots() {
     for (int slot = 0; slot < BLOCK_SIZE; slot++) {
-      typesBySlot[slot] = slot < mix.orderPercent() ? RequestType.ORDER : RequestType.DEPOSIT;
+      typesBySlot[slot] = slot < mix.orderPercent() ? RecordType.ORDER : RecordType.DEPOSIT;
     }
-    for (int cancelIndex = 0; cancelIndex < mix.cancelPercent(); cancelIndex++) {
-      int slot = mix.orderPercent() + cancelIndex;
-      int orderSlot = cancelIndex % mix.orderPercent();
-      typesBySlot[slot] = RequestType.CANCEL;
-      orderDistances[slot] = getLifetimeBlocks(cancelIndex) * BLOCK_SIZE + slot - orderSlot;
+    for (int index = 0; index < mix.cancelPercent(); index++) {
+      assignSlot(
+          mix.orderPercent() + index,
+          RecordType.CANCEL,
+          index % mix.orderPercent(),
+          getLifetimeBlocks(index));
+      expectedOpenOrderCount += index < mix.orderPercent() ? getLifetimeBlocks(index) : 0;
     }
-    assignBackOfficeSlots(mix.backOffice());
+    if (storms.kind() == Storms.Kind.CANCELS) {
+      // The deferred cancels of the current cycle.
+      expectedOpenOrderCount += (long) storms.percent() * storms.getBlockCount();
+    }
   }
 
   /** Two fills name one order: the first precedes its cancel, and the second races with it. */
@@ -67,15 +109,14 @@ final class KeySpace {
     for (int index = 0; index < backOffice.fillPercent(); index++, slot++) {
       int orderSlot = (index - index % 2) * cancelledOrderCount / backOffice.fillPercent();
       long ageBlocks = Math.ceilDiv(getLifetimeBlocks(orderSlot), 2 - index % 2);
-      typesBySlot[slot] = RequestType.FILL;
-      orderDistances[slot] = ageBlocks * BLOCK_SIZE + slot - orderSlot;
+      assignSlot(slot, RecordType.FILL, orderSlot, ageBlocks);
     }
     for (int index = 0; index < backOffice.withdrawalPercent(); index++) {
-      typesBySlot[slot++] = RequestType.WITHDRAWAL;
+      typesBySlot[slot++] = RecordType.WITHDRAWAL;
     }
     for (int index = 0; index < backOffice.settlementPercent(); index++) {
       massCancelSlot = slot;
-      typesBySlot[slot++] = RequestType.SETTLEMENT;
+      typesBySlot[slot++] = RecordType.SETTLEMENT;
     }
   }
 
@@ -94,16 +135,21 @@ final class KeySpace {
     return block * BLOCK_SIZE + firstStormSlot + stormOffset % storms.percent();
   }
 
-  RequestType getType(long key) {
+  RecordType getType(long key) {
     int slot = getSlot(key);
     return slot == massCancelSlot && key / BLOCK_SIZE % mix.backOffice().massCancelInterval() == 0
-        ? RequestType.MASS_CANCEL
+        ? RecordType.MASS_CANCEL
         : typesBySlot[slot];
   }
 
   /** The result is negative for a cancel whose order would precede the run. */
   long getOrderKey(long key) {
     return key - orderDistances[getSlot(key)];
+  }
+
+  /** Returns the key whose ID is the order ID of {@code key}. */
+  long getNamedKey(long key) {
+    return key - namedDistances[getSlot(key)];
   }
 
   /** Returns whether {@code key} is an order that no cancel names. */
@@ -136,15 +182,7 @@ final class KeySpace {
 
   /** Returns the steady-state number of open orders if no account is short of funds. */
   long getExpectedOpenOrderCount() {
-    long count = 0;
-    for (int index = 0; index < Math.min(mix.orderPercent(), mix.cancelPercent()); index++) {
-      count += getLifetimeBlocks(index);
-    }
-    if (storms.kind() == Storms.Kind.CANCELS) {
-      // The deferred cancels of the current cycle.
-      count += (long) storms.percent() * storms.getBlockCount();
-    }
-    return count;
+    return expectedOpenOrderCount;
   }
 
   private long getPermutedKey(long block, int index) {
@@ -153,20 +191,17 @@ final class KeySpace {
   }
 
   private long getRepeatableKey(long block) {
-    return block * BLOCK_SIZE + repeatableSlots.getInt(block, firstRetrySlot);
+    return block * BLOCK_SIZE + repeatableSlots.getInt(block, repeatableSlotCount);
   }
 
   private long getLifetimeBlocks(int cancelIndex) {
-    if (mix.orderPercent() + cancelIndex >= firstStormSlot) {
-      return storms.getBlockCount();
-    }
-    double ratio = (double) mix.maxOrderLifetime() / mix.minOrderLifetime();
-    double exponent = (cancelIndex + 0.5) / mix.cancelPercent();
-    return Math.max(
-        1, Math.round(mix.minOrderLifetime() * StrictMath.pow(ratio, exponent) / BLOCK_SIZE));
+    return mix.orderPercent() + cancelIndex >= firstStormSlot
+        ? storms.getBlockCount()
+        : getLifetimeBlocks(cancelIndex, mix.cancelPercent());
   }
 
-  private static int getSlot(long key) {
+  /** {@code key} must not be negative. */
+  static int getSlot(long key) {
     return (int) (key % BLOCK_SIZE);
   }
 

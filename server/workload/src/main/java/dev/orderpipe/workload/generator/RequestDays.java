@@ -28,7 +28,7 @@ public final class RequestDays {
   /** Returns whether {@link #assignDays} would change nothing. */
   public boolean hasDays(GeneratedRequest request) {
     return daysByBlock.get(getBlock(request.getKey())) != UNASSIGNED
-        && daysByBlock.get(getBlock(request.getOrderKey())) != UNASSIGNED;
+        && daysByBlock.get(getBlock(request.getNamedKey())) != UNASSIGNED;
   }
 
   /**
@@ -36,7 +36,7 @@ public final class RequestDays {
    */
   public void assignDays(GeneratedRequest request, int currentDay) {
     assignDay(request.getKey(), currentDay);
-    assignDay(request.getOrderKey(), currentDay);
+    assignDay(request.getNamedKey(), currentDay);
   }
 
   public int getTradingDay(GeneratedRequest request) {
@@ -47,7 +47,7 @@ public final class RequestDays {
   public int getOrderDay(GeneratedRequest request) {
     return request.isOrderUndated()
         ? Request.UNDATED
-        : daysByBlock.get(getBlock(request.getOrderKey()));
+        : daysByBlock.get(getBlock(request.getNamedKey()));
   }
 
   private void assignDay(long key, int day) {

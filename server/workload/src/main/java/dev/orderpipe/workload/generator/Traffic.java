@@ -9,6 +9,8 @@ import dev.orderpipe.protocol.Ranges;
  * @param longIdPercent the share of IDs with 64 characters; the rest are counters and UUIDs
  * @param coldRetries whether the last gateway sends all retries and nothing else, and they repeat
  *     requests from the older half of the run
+ * @param brokerageRate if not 0, the requests are those of a {@link Brokerage}, with its price
+ *     updates per second at this rate. {@code mix} then gives only lifetimes and retries
  * @param undatedPercent the share of IDs that are sent without a trading day
  */
 public record Traffic(
@@ -18,7 +20,8 @@ public record Traffic(
     Bursts bursts,
     Storms storms,
     boolean coldRetries,
-    int undatedPercent) {
+    int undatedPercent,
+    int brokerageRate) {
   public static final Traffic STANDARD =
       new Traffic(new RequestMix(52, 45, 2, 1, 100, 3_000_000), 0, 5, new Bursts(100, 1, 4));
 
@@ -43,35 +46,75 @@ public record Traffic(
         bursts,
         Storms.NONE,
         /* coldRetries= */ false,
-        /* undatedPercent= */ 0);
+        /* undatedPercent= */ 0,
+        /* brokerageRate= */ 0);
   }
 
   public Traffic withMix(RequestMix newMix) {
     return new Traffic(
-        newMix, hotAccountPercent, longIdPercent, bursts, storms, coldRetries, undatedPercent);
+        newMix,
+        hotAccountPercent,
+        longIdPercent,
+        bursts,
+        storms,
+        coldRetries,
+        undatedPercent,
+        brokerageRate);
   }
 
   public Traffic withStorms(Storms newStorms) {
     return new Traffic(
-        mix, hotAccountPercent, longIdPercent, bursts, newStorms, coldRetries, undatedPercent);
+        mix,
+        hotAccountPercent,
+        longIdPercent,
+        bursts,
+        newStorms,
+        coldRetries,
+        undatedPercent,
+        brokerageRate);
   }
 
   public Traffic withUndatedPercent(int percent) {
-    return new Traffic(mix, hotAccountPercent, longIdPercent, bursts, storms, coldRetries, percent);
+    return new Traffic(
+        mix, hotAccountPercent, longIdPercent, bursts, storms, coldRetries, percent, brokerageRate);
+  }
+
+  public boolean isBrokerage() {
+    return brokerageRate != 0;
+  }
+
+  Traffic withBrokerageRate(int rate) {
+    return new Traffic(
+        mix, hotAccountPercent, longIdPercent, bursts, storms, coldRetries, undatedPercent, rate);
   }
 
   Traffic withHotAccountPercent(int percent) {
-    return new Traffic(mix, percent, longIdPercent, bursts, storms, coldRetries, undatedPercent);
+    return new Traffic(
+        mix, percent, longIdPercent, bursts, storms, coldRetries, undatedPercent, brokerageRate);
   }
 
   Traffic withLongIdPercent(int percent) {
     return new Traffic(
-        mix, hotAccountPercent, percent, bursts, storms, coldRetries, undatedPercent);
+        mix,
+        hotAccountPercent,
+        percent,
+        bursts,
+        storms,
+        coldRetries,
+        undatedPercent,
+        brokerageRate);
   }
 
   Traffic withBursts(Bursts newBursts) {
     return new Traffic(
-        mix, hotAccountPercent, longIdPercent, newBursts, storms, coldRetries, undatedPercent);
+        mix,
+        hotAccountPercent,
+        longIdPercent,
+        newBursts,
+        storms,
+        coldRetries,
+        undatedPercent,
+        brokerageRate);
   }
 
   Traffic withColdRetries() {
@@ -82,6 +125,7 @@ public record Traffic(
         bursts,
         storms,
         /* coldRetries= */ true,
-        undatedPercent);
+        undatedPercent,
+        brokerageRate);
   }
 }

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 
-/** The named kinds of traffic. Each differs from the standard one in one respect. */
+/** The named kinds of traffic. Most differ from the standard one in one respect. */
 public enum TrafficProfile {
   STANDARD,
   HOT_ACCOUNT,
@@ -21,8 +21,10 @@ public enum TrafficProfile {
   COLD_RETRIES,
   ALL_TYPES,
   SIMULTANEOUS_BURSTS,
-  SILENCE;
+  SILENCE,
+  BROKERAGE;
 
+  private static final int NOMINAL_RATE = 400_000;
   private static final int MIN_STORM_COUNT = 3;
   private static final int MAX_STORM_CYCLE_BLOCKS = 80_000;
   private static final int SILENCE_CYCLE_SECONDS = 5;
@@ -30,9 +32,15 @@ public enum TrafficProfile {
 
   /** Returns the traffic for a run of {@code requestCount} requests, the warm-up included. */
   public Traffic getTraffic(long requestCount) {
+    return getTraffic(requestCount, NOMINAL_RATE);
+  }
+
+  /** Like the shorter form, for a peak of {@code rate} requests per second. */
+  public Traffic getTraffic(long requestCount, int rate) {
     Traffic standard = Traffic.STANDARD;
     return switch (this) {
       case STANDARD -> standard;
+      case BROKERAGE -> standard.withBrokerageRate(rate);
       case HOT_ACCOUNT -> standard.withHotAccountPercent(80);
       case LONG_IDS -> standard.withLongIdPercent(100);
       case UNDATED -> standard.withUndatedPercent(100);

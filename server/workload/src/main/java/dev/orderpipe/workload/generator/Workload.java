@@ -1,6 +1,7 @@
 package dev.orderpipe.workload.generator;
 
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An endless sequence of requests, each a pure function of the seed and its number. So senders and
@@ -21,6 +22,7 @@ public final class Workload {
   private final SeededHash variants;
   private final boolean hasBackOffice;
   private final KeySpace keys;
+  private final @Nullable Brokerage brokerage;
   private final long expectedOpenOrderCount;
   private final ZipfDistribution gatewayDistribution;
   private final ZipfDistribution accountDistribution;
@@ -37,8 +39,22 @@ public final class Workload {
     Range ordinaryGateways =
         getColdGatewayId() == 0 ? gateways : new Range(gateways.first(), gateways.last() - 1);
     gatewayDistribution = new ZipfDistribution(ordinaryGateways, 0.5, 0, random);
+    // A brokerage's accounts keep their positions, so every run must rank them alike.
     accountDistribution =
-        new ZipfDistribution(accounts, 1, traffic.hotAccountPercent() / 100.0, random);
+        new ZipfDistribution(
+            accounts,
+            1,
+            traffic.hotAccountPercent() / 100.0,
+            traffic.isBrokerage() ? new SplittableRandom(accounts.first()) : random);
+    brokerage =
+        traffic.isBrokerage()
+            ? new Brokerage(
+                random,
+                traffic.brokerageRate(),
+                accounts,
+                accountDistribution,
+                expectedOpenOrderCount)
+            : null;
     variants = new SeededHash(random);
     hasBackOffice = traffic.mix().backOffice().getTotalPercent() > 0;
   }
@@ -53,6 +69,16 @@ public final class Workload {
   /** Returns the gateway that sends only cold retries, or 0 if there is none. */
   public int getColdGatewayId() {
     return traffic.coldRetries() && gateways.getCount() > 1 ? gateways.last() : 0;
+  }
+
+  /** Returns null for traffic of credit accounts. */
+  public @Nullable Brokerage getBrokerage() {
+    return brokerage;
+  }
+
+  /** Returns the account that {@code number}, one of {@link #getAccounts}, stands for. */
+  public long getAccountId(int number) {
+    return brokerage == null ? number : brokerage.getAccountId(number);
   }
 
   public long getSeed() {

@@ -6,17 +6,18 @@ import dev.orderpipe.client.Result;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.config.ClusterConfig;
-import dev.orderpipe.workload.check.AccountSnapshot;
 import dev.orderpipe.workload.check.ClusterRules;
 import dev.orderpipe.workload.check.ControlLog;
 import dev.orderpipe.workload.check.DecisionLookup;
 import dev.orderpipe.workload.check.FinalStateAudit;
 import dev.orderpipe.workload.check.HistoryChecker;
 import dev.orderpipe.workload.check.RefusalSample;
+import dev.orderpipe.workload.generator.Brokerage;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.generator.Range;
 import dev.orderpipe.workload.history.Answer;
 import dev.orderpipe.workload.latency.LatencyRecorder;
+import dev.orderpipe.workload.model.AccountSnapshot;
 import dev.orderpipe.workload.send.GatewayGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -89,7 +90,7 @@ final class CheckedLoad {
               state.days().assignFirstDay(gateways.findCurrentDay(accounts.first()));
             }),
         new BulkRequests(gateways, () -> 1, _ -> factory.createSeedMarker(), (_, _) -> {}),
-        sendPerAccount(gateways, factory::createFunding, CheckedLoad::checkFunding),
+        createFunding(gateways),
         sendPerAccount(
             gateways,
             factory::createAccountQuery,
@@ -155,6 +156,25 @@ final class CheckedLoad {
     if (gateway.getUndatedIdLimit(partition) > 0) {
       checker.observeUndatedIdLimit(partition, gateway.getUndatedIdLimit(partition));
     }
+  }
+
+  private BulkRequests createFunding(GatewayGroup gateways) {
+    Brokerage brokerage = state.workload().getBrokerage();
+    if (brokerage == null) {
+      return sendPerAccount(gateways, factory::createFunding, CheckedLoad::checkFunding);
+    }
+    BrokerageSetup setup = new BrokerageSetup(brokerage, factory, gateways.getPartitionCount());
+    setup.applyTo(checker::getRules);
+    return new BulkRequests(
+        gateways,
+        setup::getRequestCount,
+        setup::createRequest,
+        (_, result) -> {
+          if (result.getReason() != Reason.OK && result.getReason() != Reason.ACCOUNT_EXISTS) {
+            throw new UncheckedIOException(
+                new IOException("the setup of the cash accounts got " + result));
+          }
+        });
   }
 
   /** The model takes an account without a balance for one that the limit of accounts excludes. */

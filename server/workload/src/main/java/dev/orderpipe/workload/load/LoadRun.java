@@ -4,14 +4,18 @@ import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.Gateway;
 import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.client.Request;
+import dev.orderpipe.client.Result;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.LongCycle;
 import dev.orderpipe.io.system.SystemClock;
+import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.workload.check.DecisionLookup;
 import dev.orderpipe.workload.check.PromiseViolationException;
+import dev.orderpipe.workload.generator.Brokerage;
 import dev.orderpipe.workload.latency.LatencyRecorder;
 import dev.orderpipe.workload.latency.SecondHistogram;
 import dev.orderpipe.workload.send.GatewayLoop;
@@ -21,8 +25,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 public final class LoadRun {
   /** How long after a request's timeout the run still tries to learn its decision. */
   private static final Duration RESOLUTION_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final int MAX_PENDING_COMMANDS = 256;
 
   private final ClusterDirectory directory;
   private final LoadPlan plan;
@@ -88,10 +96,13 @@ public final class LoadRun {
     try {
       checkPreconditions(load);
       connectGateways();
+      sendCommands(config, BrokerageSetup::forEachControl);
       runSteps(load.createSetup(loops.getFirst().getGateways()), calendars);
+      sendCommands(config, (setup, sink) -> setup.forEachRunControl(true, sink));
       sendAndCheck(load, calendars);
       runSteps(load.createAudit(loops.getFirst().getGateways()), calendars);
       pollCalendarsUntil(load::tryFinishAudit, calendars);
+      sendCommands(config, (setup, sink) -> setup.forEachRunControl(false, sink));
       return load.finishRun();
     } finally {
       loops.forEach(GatewayLoop::close);
@@ -145,13 +156,43 @@ public final class LoadRun {
     // Without the operator key, only a gateway's session can query the seed.
     if (takeOver
         && Files.isReadable(directory.getKeyFiles().getClientKeyFile(Principals.OPERATOR))) {
-      try (GatewayClient client =
-          GatewayClient.connect(
-              ClusterAccess.readOperator(directory.path()),
-              GatewaySettings.DEFAULT.withRequestTimeout(plan.timeout()))) {
+      try (GatewayClient client = connectOperator()) {
         load.checkSeedIsUnused(client.submit(load.createSeedQuery()).join());
       }
     }
+  }
+
+  /** Sends some of the operator commands that a brokerage needs. Other traffic has none. */
+  private void sendCommands(
+      ClusterConfig config, BiConsumer<BrokerageSetup, Consumer<Request>> commands)
+      throws IOException {
+    Brokerage brokerage = state.workload().getBrokerage();
+    if (brokerage == null) {
+      return;
+    }
+    RequestFactory factory = new RequestFactory(state.workload(), state.days());
+    List<CompletableFuture<Result>> results = new ArrayList<>();
+    try (GatewayClient client = connectOperator()) {
+      commands.accept(
+          new BrokerageSetup(brokerage, factory, config.getPartitionCount()),
+          command -> {
+            if (results.size() >= MAX_PENDING_COMMANDS) {
+              results.get(results.size() - MAX_PENDING_COMMANDS).join();
+            }
+            results.add(client.submit(command));
+          });
+      for (CompletableFuture<Result> result : results) {
+        if (result.join().getReason() != Reason.OK) {
+          throw new IOException("a control of the brokerage got " + result.join());
+        }
+      }
+    }
+  }
+
+  private GatewayClient connectOperator() throws IOException {
+    return GatewayClient.connect(
+        ClusterAccess.readOperator(directory.path()),
+        GatewaySettings.DEFAULT.withRequestTimeout(plan.timeout()));
   }
 
   private void connectGateways() throws IOException {

@@ -5,6 +5,7 @@ import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.history.Answer;
 import dev.orderpipe.workload.send.GatewayGroup;
@@ -155,7 +156,7 @@ final class LoadSender implements RequestSource {
     Reason refusal =
         refusedOrders != null && refusedOrders.isCancelOfRefusedOrder(generated)
             ? Reason.OVERLOADED
-            : gateway.submit(factory.createRequest(generated), number);
+            : submitGenerated(gateway, number);
     if (refusal != null) {
       answer.setRefusal(refusal);
       recordAnswer(number, nowNs);
@@ -170,17 +171,29 @@ final class LoadSender implements RequestSource {
         count < MAX_RESUBMISSIONS_PER_INTERVAL && !unknownRequests.isEmpty();
         count++) {
       long tag = unknownRequests.removeLong();
+      if (generated.moveTo(tag & NUMBER_MASK).getType() == RecordType.REFERENCE_PRICE) {
+        throw new UncheckedIOException(
+            new IOException(generated + " has no answer and no ID, so the run cannot be checked"));
+      }
       int index = getConfirmationCount(tag) - 1;
       // A fenced session executes nothing more, so any gateway may confirm for it.
       Gateway gateway =
           index < 0 || allGateways.get(index).isFenced()
               ? availableGateway
               : allGateways.get(index);
-      if (gateway.submit(factory.createRequest(generated.moveTo(tag & NUMBER_MASK)), tag) != null) {
+      if (submitGenerated(gateway, tag) != null) {
         unknownRequests.addLong(tag);
         return;
       }
     }
+  }
+
+  private @Nullable Reason submitGenerated(Gateway gateway, long tag) {
+    Request request = factory.createRequest(generated);
+    if (generated.getType() == RecordType.REFERENCE_PRICE) {
+      request.setPartition(gateway.getPartition(generated.getAccount()));
+    }
+    return gateway.submit(request, tag);
   }
 
   private static int getConfirmationCount(long tag) {

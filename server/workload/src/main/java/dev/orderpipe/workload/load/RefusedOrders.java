@@ -1,6 +1,6 @@
 package dev.orderpipe.workload.load;
 
-import dev.orderpipe.workload.RequestType;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 
 /**
@@ -15,7 +15,7 @@ final class RefusedOrders {
   private long[] keys = {};
 
   void recordRefusal(GeneratedRequest request) {
-    if (request.getType() == RequestType.ORDER) {
+    if (request.getType() == RecordType.ORDER) {
       keys = keys.length == 0 ? new long[1 << INDEX_BITS] : keys;
       keys[getIndex(request.getKey())] = request.getKey() + 1;
     }
@@ -23,7 +23,7 @@ final class RefusedOrders {
 
   boolean isCancelOfRefusedOrder(GeneratedRequest request) {
     return keys.length > 0
-        && request.getType() == RequestType.CANCEL
+        && request.getType().hasOrderId()
         && keys[getIndex(request.getOrderKey())] == request.getOrderKey() + 1;
   }
 

@@ -1,16 +1,18 @@
 package dev.orderpipe.workload.load;
 
-import dev.orderpipe.client.AsciiText;
 import dev.orderpipe.client.Request;
-import dev.orderpipe.protocol.record.Side;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.workload.RequestValues;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.generator.RequestDays;
 import dev.orderpipe.workload.generator.RequestId;
 import dev.orderpipe.workload.generator.Workload;
+import java.util.Objects;
 
 /** Expresses a workload in the gateway API. Every method returns the same, reused request. */
-final class RequestFactory {
+public final class RequestFactory {
   private final Request request = new Request();
+  private final RequestValues values = new RequestValues();
   private final Workload workload;
   private final RequestDays days;
   private final RequestId ids;
@@ -18,7 +20,7 @@ final class RequestFactory {
   private final String fundingId;
   private final String markerId;
 
-  RequestFactory(Workload workload, RequestDays days) {
+  public RequestFactory(Workload workload, RequestDays days) {
     this.workload = workload;
     this.days = days;
     ids = new RequestId(workload);
@@ -27,39 +29,21 @@ final class RequestFactory {
     markerId = "seed-" + workload.getSeed();
   }
 
-  Request createRequest(GeneratedRequest source) {
-    long account = source.getAccount();
-    AsciiText id = ids.moveTo(source.getKey());
-    Request content =
-        switch (source.getType()) {
-          case ORDER -> {
-            Side side = source.isBuy() ? Side.BUY : Side.SELL;
-            yield request.setOrder(
-                account, id, source.getSymbol(), side, source.getQuantity(), source.getPrice());
-          }
-          case CANCEL ->
-              request.setCancel(
-                  account,
-                  id,
-                  orderIds.moveTo(source.getOrderKey()),
-                  source.getCancelSymbol(),
-                  null);
-          case FILL ->
-              request.setFill(
-                  account,
-                  id,
-                  orderIds.moveTo(source.getOrderKey()),
-                  source.getFillQuantity(),
-                  source.getFillPrice(),
-                  days.getOrderDay(source));
-          case DEPOSIT -> request.setDeposit(account, id, source.getAmount());
-          case WITHDRAWAL -> request.setWithdrawal(account, id, source.getAmount());
-          case SETTLEMENT -> request.setSettlement(account, id, source.getAmount());
-          case MASS_CANCEL -> request.setMassCancel(account, id);
-        };
-    content.setTradingDay(days.getTradingDay(source));
-    String client = source.getClient();
-    return client == null ? content : content.setClient(client);
+  /** A reference price still needs its partition. */
+  public Request createRequest(GeneratedRequest source) {
+    source.copyValuesTo(values, days);
+    return values.type == RecordType.REFERENCE_PRICE
+        ? request.setReferencePrice(Objects.requireNonNull(values.symbol), values.priceOrAmount)
+        : values.copyTo(
+            request,
+            ids.moveTo(values.key),
+            values.type.hasOrderId() ? orderIds.moveTo(values.orderKey) : null);
+  }
+
+  /** {@code id} must be unique within the setup of the account. */
+  public Request createSetupRequest(RequestValues content, long id) {
+    content.day = days.getFirstDay();
+    return content.copyTo(request, fundingId + "-" + id, null);
   }
 
   Request createDecisionQuery(GeneratedRequest source) {
@@ -68,7 +52,7 @@ final class RequestFactory {
         .setTradingDay(days.getTradingDay(source));
   }
 
-  Request createFunding(int account) {
+  public Request createFunding(int account) {
     return request
         .setDeposit(account, fundingId, workload.getFunding(account))
         .setTradingDay(days.getFirstDay());
@@ -87,6 +71,6 @@ final class RequestFactory {
   }
 
   Request createAccountQuery(int account) {
-    return request.setAccountQuery(account);
+    return request.setAccountQuery(workload.getAccountId(account));
   }
 }

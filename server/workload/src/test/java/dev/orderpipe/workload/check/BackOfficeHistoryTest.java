@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.workload.RequestType;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.workload.history.Answer;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
@@ -36,7 +36,7 @@ class BackOfficeHistoryTest {
     "ORDER, DAY_CLOSED, OK",
     "FILL, OK, ORDER_DAY_REQUIRED"
   })
-  void findsOneWrongReason(RequestType type, Reason correctReason, Reason wrongReason) {
+  void findsOneWrongReason(RecordType type, Reason correctReason, Reason wrongReason) {
     recordAnswers(run::submit);
     Answer answer =
         run.answers[

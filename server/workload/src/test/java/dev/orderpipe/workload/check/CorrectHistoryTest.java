@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.workload.RequestType;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.workload.history.Answer;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -84,7 +84,7 @@ class CorrectHistoryTest {
         run.findNumber(
             number ->
                 number > 5000
-                    && run.getRequest(number).getType() == RequestType.DEPOSIT
+                    && run.getRequest(number).getType() == RecordType.DEPOSIT
                     && run.getRequest(number).getRepeatableIndex() < 0);
     run.recordAnswers(
         number -> {

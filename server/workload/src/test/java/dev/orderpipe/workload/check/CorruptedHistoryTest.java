@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.workload.RequestType;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.workload.check.PromiseViolationException.Kind;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.history.Answer;
+import dev.orderpipe.workload.model.AccountSnapshot;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,7 +40,7 @@ class CorruptedHistoryTest {
     "DEPOSIT, OK, TOO_MANY_ACCOUNTS",
     "DEPOSIT, OK, DAY_CLOSED"
   })
-  void findsOneWrongDecision(RequestType type, Reason correctReason, Reason wrongReason) {
+  void findsOneWrongDecision(RecordType type, Reason correctReason, Reason wrongReason) {
     Answer answer = answers[findUniqueRequest(type, correctReason)];
     setResult(answer, wrongReason, answer.getSequence(), false);
 
@@ -74,7 +75,7 @@ class CorruptedHistoryTest {
   @ParameterizedTest
   @CsvSource({"OK, true", "ID_CONFLICT, false"})
   void findsNewIdTreatedAsUsed(Reason reason, boolean duplicate) {
-    Answer answer = answers[findUniqueRequest(RequestType.ORDER, Reason.OK)];
+    Answer answer = answers[findUniqueRequest(RecordType.ORDER, Reason.OK)];
     setResult(answer, reason, answer.getSequence(), duplicate);
 
     assertViolation(Kind.INCONSISTENT_RETRY);
@@ -122,7 +123,7 @@ class CorruptedHistoryTest {
 
   @Test
   void findsRefusedRequestThatWasDecided() {
-    answers[findUniqueRequest(RequestType.ORDER, Reason.OVERFLOW)].setRefusal(Reason.UNAVAILABLE);
+    answers[findUniqueRequest(RecordType.ORDER, Reason.OVERFLOW)].setRefusal(Reason.UNAVAILABLE);
 
     assertViolation(Kind.REFUSED_BUT_APPLIED);
   }
@@ -138,7 +139,7 @@ class CorruptedHistoryTest {
   @Test
   void findsDepositThatWasAppliedTwice() {
     run.cluster.submit(
-        run.getRequest(findUniqueRequest(RequestType.DEPOSIT, Reason.OK)),
+        run.getRequest(findUniqueRequest(RecordType.DEPOSIT, Reason.OK)),
         ReferenceCluster.FIRST_DAY + 1,
         false);
 
@@ -169,7 +170,7 @@ class CorruptedHistoryTest {
     int number =
         limitedRun.findNumber(
             candidate ->
-                limitedRun.getRequest(candidate).getType() == RequestType.ORDER
+                limitedRun.getRequest(candidate).getType() == RecordType.ORDER
                     && limitedRun.submit(candidate).getReason() == Reason.OK);
     GeneratedRequest order = limitedRun.getRequest(number);
     ModelChecker model =
@@ -217,7 +218,7 @@ class CorruptedHistoryTest {
     return run.getRequest(number).getRepeatableIndex() < 0;
   }
 
-  private int findUniqueRequest(RequestType type, Reason reason) {
+  private int findUniqueRequest(RecordType type, Reason reason) {
     return run.findNumber(
         number ->
             isUnique(number)

@@ -8,6 +8,7 @@ import dev.orderpipe.workload.generator.RequestDays;
 import dev.orderpipe.workload.generator.Traffic;
 import dev.orderpipe.workload.generator.Workload;
 import dev.orderpipe.workload.history.History;
+import dev.orderpipe.workload.model.AccountSnapshot;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

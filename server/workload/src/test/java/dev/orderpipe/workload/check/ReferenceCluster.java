@@ -2,12 +2,13 @@ package dev.orderpipe.workload.check;
 
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.workload.RequestType;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.generator.RequestDays;
 import dev.orderpipe.workload.generator.RequestId;
 import dev.orderpipe.workload.generator.Workload;
 import dev.orderpipe.workload.history.Answer;
+import dev.orderpipe.workload.model.AccountSnapshot;
 import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;
@@ -120,7 +121,7 @@ final class ReferenceCluster {
     boolean duplicate = decisions.containsKey(identity);
     if (day == 0 && !duplicate) {
       boolean mayUseReserve =
-          Set.of(RequestType.CANCEL, RequestType.MASS_CANCEL, RequestType.FILL)
+          Set.of(RecordType.CANCEL, RecordType.MASS_CANCEL, RecordType.FILL)
               .contains(request.getType());
       if (undatedIdCounts[partition]
           >= undatedIdLimit + (mayUseReserve ? undatedIdLimit / 16 : 0)) {
@@ -152,14 +153,14 @@ final class ReferenceCluster {
 
   private Reason decide(GeneratedRequest request, int day) {
     long account = request.getAccount();
-    if (request.getType() == RequestType.ORDER && day != 0 && day < tradingDay) {
+    if (request.getType() == RecordType.ORDER && day != 0 && day < tradingDay) {
       return Reason.DAY_CLOSED;
     }
     if (account > rules.accountCount()) {
       return Reason.UNKNOWN_ACCOUNT;
     }
     if (!balances.containsKey(account)
-        && Set.of(RequestType.DEPOSIT, RequestType.FILL).contains(request.getType())) {
+        && Set.of(RecordType.DEPOSIT, RecordType.FILL).contains(request.getType())) {
       return Reason.TOO_MANY_ACCOUNTS;
     }
     AccountSnapshot state = queryAccount(account);
@@ -178,7 +179,7 @@ final class ReferenceCluster {
           amount <= state.filledExposure()
               ? addAmount(filledExposures, account, -amount)
               : Reason.EXCESS_SETTLEMENT;
-      case MASS_CANCEL -> {
+      default -> {
         openOrders.keySet().removeIf(open -> open.account() == account);
         yield Reason.OK;
       }
@@ -216,7 +217,10 @@ final class ReferenceCluster {
               order.quantity() - fill.getFillQuantity(),
               order.price()));
     }
-    return order == null ? Reason.LATE_FILL : Reason.OK;
+    if (order == null) {
+      return Reason.LATE_FILL;
+    }
+    return fill.getFillQuantity() > order.quantity() ? Reason.OVERFILL : Reason.OK;
   }
 
   private Reason decideOrder(

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.orderpipe.protocol.FieldRules;
-import dev.orderpipe.workload.RequestType;
+import dev.orderpipe.protocol.record.RecordType;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,11 +39,11 @@ class WorkloadTest {
 
   @Test
   void generatesTheStandardMix() {
-    Map<RequestType, Long> counts = countBy(workload, GeneratedRequest::getType);
+    Map<RecordType, Long> counts = countBy(workload, GeneratedRequest::getType);
 
-    assertThat(counts.get(RequestType.ORDER)).isBetween(52_000L, 53_000L);
-    assertThat(counts.get(RequestType.CANCEL)).isBetween(45_000L, 46_000L);
-    assertThat(counts.get(RequestType.DEPOSIT)).isBetween(2_000L, 2_200L);
+    assertThat(counts.get(RecordType.ORDER)).isBetween(52_000L, 53_000L);
+    assertThat(counts.get(RecordType.CANCEL)).isBetween(45_000L, 46_000L);
+    assertThat(counts.get(RecordType.DEPOSIT)).isBetween(2_000L, 2_200L);
   }
 
   /** Figures of different releases are comparable only while this holds. */
@@ -53,7 +53,7 @@ class WorkloadTest {
     long hash = 0;
     for (int number = 0; number < REQUEST_COUNT; number += 7) {
       String symbol =
-          request.moveTo(number).getType() == RequestType.ORDER ? request.getSymbol() : "";
+          request.moveTo(number).getType() == RecordType.ORDER ? request.getSymbol() : "";
       hash =
           31 * hash
               + List.of(
@@ -104,9 +104,9 @@ class WorkloadTest {
     Map<Long, Long> accountsByOrderKey = new HashMap<>();
     GeneratedRequest request = new GeneratedRequest(workload);
     for (int number = 0; number < REQUEST_COUNT; number++) {
-      if (request.moveTo(number).getType() == RequestType.ORDER) {
+      if (request.moveTo(number).getType() == RecordType.ORDER) {
         accountsByOrderKey.put(request.getKey(), request.getAccount());
-      } else if (request.getType() == RequestType.CANCEL && request.getOrderKey() >= 0) {
+      } else if (request.getType() == RecordType.CANCEL && request.getOrderKey() >= 0) {
         assertThat(accountsByOrderKey.get(request.getOrderKey())).isEqualTo(request.getAccount());
       }
     }
@@ -148,7 +148,7 @@ class WorkloadTest {
     GeneratedRequest request = new GeneratedRequest(storms);
 
     for (int number = 2 * cycleLength - cycleLength / 4; number < 2 * cycleLength; number++) {
-      assertThat(request.moveTo(number).getType()).isEqualTo(RequestType.CANCEL);
+      assertThat(request.moveTo(number).getType()).isEqualTo(RecordType.CANCEL);
       assertThat(request.getOrderKey()).isBetween(0L, cycleLength - 1L);
     }
     assertThat(collectIds(storms).size()).isBetween(98_998, 99_000);

@@ -62,7 +62,7 @@ public final class FixChecker {
   private final Map<Content, Integer> firstAttemptNumbers = new HashMap<>();
   private final Map<Content, List<Decision>> decisions = new HashMap<>();
   private final Set<Key> acceptedOrders = new HashSet<>();
-  private final Map<Long, OpenOrderModel> modelsByAccount = new HashMap<>();
+  private final Map<Long, TradingChecker> modelsByAccount = new HashMap<>();
   private final List<ClosedClaim> closedClaims = new ArrayList<>();
   private final List<Report> decidedReports = new ArrayList<>();
   private final @Nullable EndOfDaySchedule schedule;
@@ -117,7 +117,7 @@ public final class FixChecker {
   }
 
   /** {@code orders} has applied {@code request}. */
-  void addReply(LoggedRequest request, Reply reply, OpenOrderModel orders) {
+  void addReply(LoggedRequest request, Reply reply, TradingChecker orders) {
     if (!request.client().equals(FixMessage.CLIENT)) {
       return;
     }
@@ -165,7 +165,7 @@ public final class FixChecker {
   }
 
   private boolean isOpen(Key order) {
-    OpenOrderModel orders = modelsByAccount.get(order.account);
+    TradingChecker orders = modelsByAccount.get(order.account);
     return orders != null && orders.isOpen(order.account, order.id, order.day);
   }
 

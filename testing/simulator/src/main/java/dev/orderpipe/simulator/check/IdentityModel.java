@@ -4,6 +4,8 @@ import static dev.orderpipe.simulator.check.LoggedRequest.UNDATED;
 
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RequestVariants;
+import dev.orderpipe.protocol.record.TimeInForce;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,10 +32,10 @@ final class IdentityModel {
     }
   }
 
-  /** A key without its date. Fills have their own key space. */
-  record Id(long account, String text, boolean isFill) {
+  /** A key without its date. Venue events have their own key space. */
+  record Id(long account, String text, boolean isVenueEvent) {
     static Id of(LoggedRequest request) {
-      return new Id(request.account(), request.id(), request.type() == RecordType.FILL);
+      return new Id(request.account(), request.id(), request.type().isVenueEvent());
     }
   }
 
@@ -56,12 +58,12 @@ final class IdentityModel {
   private final Map<Id, List<Decision>> undatedDecisions = new HashMap<>();
 
   private final DateModel dates;
-  private final OpenOrderModel openOrders;
+  private final TradingChecker trading;
   private long undatedIdLimit = Long.MAX_VALUE / 2;
 
-  IdentityModel(DateModel dates, OpenOrderModel openOrders) {
+  IdentityModel(DateModel dates, TradingChecker trading) {
     this.dates = dates;
-    this.openOrders = openOrders;
+    this.trading = trading;
   }
 
   void setUndatedIdLimit(long limit) {
@@ -100,8 +102,8 @@ final class IdentityModel {
 
   void checkDecisionQuery(LoggedRequest query, Reply reply) {
     List<Decision> decisions = new ArrayList<>();
-    for (boolean isFill : List.of(false, true)) {
-      Id id = new Id(query.account(), query.id(), isFill);
+    for (boolean isVenueEvent : List.of(false, true)) {
+      Id id = new Id(query.account(), query.id(), isVenueEvent);
       listDatedDecisions(id).stream()
           .filter(decision -> query.day() == UNDATED || query.day() == decision.request.day())
           .forEach(decisions::add);
@@ -188,17 +190,17 @@ final class IdentityModel {
 
   private boolean isUndatedIndexFull(RecordType type) {
     boolean mayUseReserve =
-        type == RecordType.CANCEL || type == RecordType.MASS_CANCEL || type == RecordType.FILL;
+        type == RecordType.CANCEL || type == RecordType.MASS_CANCEL || type.isVenueEvent();
     return undatedDecisions.size()
         >= undatedIdLimit + (mayUseReserve ? undatedIdLimit / UNDATED_RESERVE_DIVISOR : 0);
   }
 
   /** Returns whether the reply is a valid ORDER_DAY_REQUIRED. */
   private boolean checkOrderDayRequired(LoggedRequest request, Reply reply) {
-    if (request.type() != RecordType.FILL || request.orderDay() != UNDATED) {
+    if (!request.type().isVenueEvent() || request.orderDay() != UNDATED) {
       return false;
     }
-    Id order = new Id(request.account(), request.orderId(), /* isFill= */ false);
+    Id order = new Id(request.account(), request.orderId(), /* isVenueEvent= */ false);
     if (undatedDecisions.getOrDefault(order, List.of()).stream()
         .anyMatch(decision -> decision.request.day() == UNDATED)) {
       return false;
@@ -207,7 +209,8 @@ final class IdentityModel {
       return !listDatedDecisions(order).isEmpty() || dates.mayHaveDroppedAnyDay();
     }
     expect(
-        reply.reason == Reason.POSSIBLE_DUPLICATE || !openOrders.hasOrder(request),
+        reply.reason == Reason.POSSIBLE_DUPLICATE
+            || !trading.isOpen(request.account(), request.orderId(), UNDATED),
         "it omits the day of an open order",
         request,
         reply);
@@ -232,7 +235,9 @@ final class IdentityModel {
         }
       }
     }
-    return request.type() == RecordType.ORDER && request.day() < dates.getCurrentDay()
+    return request.type() == RecordType.ORDER
+            && RequestVariants.getTimeInForce(request.variant()) != TimeInForce.GTC
+            && request.day() < dates.getCurrentDay()
         ? Reason.DAY_CLOSED
         : null;
   }

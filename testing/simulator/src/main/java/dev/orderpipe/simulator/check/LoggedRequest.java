@@ -17,6 +17,7 @@ record LoggedRequest(
     Side side,
     long quantity,
     long priceOrAmount,
+    int variant,
     String client,
     boolean isPossibleResend) {
   static final int UNDATED = 0;
@@ -34,18 +35,25 @@ record LoggedRequest(
         request.getSide(),
         request.getQuantity(),
         request.getPriceOrAmount(),
+        request.getVariant(),
         request.getClient(),
         request.isPossibleResend());
   }
 
-  /** A client, and a cancel's symbol and side, are compared only if both requests have them. */
+  /**
+   * A client, and the symbol and side of a cancel or replace, are compared only if both requests
+   * have them.
+   */
   boolean hasEqualValues(LoggedRequest other) {
     return type == other.type
         && orderId.equals(other.orderId)
         && orderDay == other.orderDay
         && quantity == other.quantity
         && priceOrAmount == other.priceOrAmount
-        && matchesInstrument(other.symbol, other.side)
+        && variant == other.variant
+        && (type == RecordType.CANCEL || type == RecordType.REPLACE
+            ? matchesInstrument(other.symbol, other.side)
+            : symbol.equals(other.symbol) && side == other.side)
         && matchesClient(other.client);
   }
 

@@ -18,6 +18,7 @@ public final class ReplicaObserver implements ApplyObserver {
   private final LongArrayList batchDigests = new LongArrayList();
   private final NodeId replica;
   private final PartitionCheckers checkers;
+  private Runnable invariantCheck = () -> {};
   private long sequence;
   private boolean wrongDecisionArmed;
   private long lastUntaintedSequence = UNTAINTED;
@@ -25,6 +26,11 @@ public final class ReplicaObserver implements ApplyObserver {
   public ReplicaObserver(NodeId replica, PartitionCheckers checkers) {
     this.replica = replica;
     this.checkers = checkers;
+  }
+
+  /** Sets what checks a risk replica's state after each batch. */
+  public void setInvariantCheck(Runnable check) {
+    invariantCheck = check;
   }
 
   public void setWrongDecisionArmed(boolean armed) {
@@ -79,6 +85,12 @@ public final class ReplicaObserver implements ApplyObserver {
 
   @Override
   public void onOutputWritten(BatchWriter output) {
+    if (replica.role() == Role.RISK && !isTainted()) {
+      invariantCheck.run();
+      checkers
+          .getRequestChecker()
+          .addRiskOutput(new BatchReader().wrap(output.getBuffer(), 0, output.getLength()));
+    }
     if (replica.role() == Role.REPLY && !isTainted()) {
       checkers
           .getFeedChecker()

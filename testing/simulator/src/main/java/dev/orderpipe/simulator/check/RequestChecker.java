@@ -12,7 +12,6 @@ import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.protocol.record.TradingDayChangedDecoder;
 import dev.orderpipe.protocol.record.UndatedIdLimitDecoder;
 import dev.orderpipe.simulator.check.IdentityModel.Reply;
-import dev.orderpipe.workload.RequestType;
 import dev.orderpipe.workload.check.ControlLog;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.history.Answer;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the reply to every committed request of one partition, whoever sent it and whether or not
- * the answer arrived, against the {@link IdentityModel} and the {@link OpenOrderModel}.
+ * the answer arrived, against the {@link IdentityModel} and the {@link TradingChecker}.
  */
 public final class RequestChecker {
   private static final int VERSION = EndOfDayDecoder.SCHEMA_VERSION;
@@ -37,15 +36,25 @@ public final class RequestChecker {
   private final Map<Reason, Long> reasonCounts = new EnumMap<>(Reason.class);
   private final RequestReader reader = new RequestReader();
   private final ControlLog controls = new ControlLog();
+  private final TradingChecker trading = new TradingChecker();
+  private final CommandModel commands = new CommandModel(trading);
+  private final QueryChecker queries = new QueryChecker(trading);
   private final DateModel dates = new DateModel();
-  private final OpenOrderModel openOrders = new OpenOrderModel();
-  private final IdentityModel identities = new IdentityModel(dates, openOrders);
+  private final IdentityModel identities = new IdentityModel(dates, trading);
   private @Nullable FixChecker fixChecker;
   private int endOfDayCount;
 
   /** Returns the entries that the load's checker needs. */
   public ControlLog getControlLog() {
     return controls;
+  }
+
+  public TradingChecker getTradingChecker() {
+    return trading;
+  }
+
+  public QueryChecker getQueryChecker() {
+    return queries;
   }
 
   /** Returns how many requests got each reason, duplicates included. */
@@ -58,7 +67,7 @@ public final class RequestChecker {
     IdentityModel.Decision decision =
         identities.findDatedDecision(
             new IdentityModel.Id(
-                request.getAccount(), request.formatId(), request.getType() == RequestType.FILL),
+                request.getAccount(), request.formatId(), request.getType().isVenueEvent()),
             TradingDays.toEpochDay(tradingDay));
     // The attempts of a generated ID differ at most in their side and client.
     Side side = request.isBuy() ? Side.BUY : Side.SELL;
@@ -80,12 +89,21 @@ public final class RequestChecker {
   }
 
   /** Takes the next committed record. */
-  void addRecord(BatchReader record) {
+  public void addRecord(BatchReader record) {
     pendingChecks.add(createCheck(record));
   }
 
+  /** Takes a correct risk replica's output, which precedes the replies. */
+  public void addRiskOutput(BatchReader output) {
+    while (output.next()) {
+      if (output.getSequence() > controls.getKnownSequence()) {
+        queries.addAnswer(output);
+      }
+    }
+  }
+
   /** Takes the reply to the next record. */
-  void checkReply(long sequence, byte reasonCode, long originalSequence) {
+  public void checkReply(long sequence, byte reasonCode, long originalSequence) {
     Reason reason = Objects.requireNonNullElse(Reason.fromCode(reasonCode), Reason.OK);
     Consumer<Reply> check = pendingChecks.remove();
     if (reason != Reason.MALFORMED && reason != Reason.NOT_PERMITTED) {
@@ -101,7 +119,9 @@ public final class RequestChecker {
     int offset = record.getBodyOffset();
     if (type.hasRequestId() && reader.wrap(record).isValid()) {
       LoggedRequest request = LoggedRequest.copyOf(sequence, reader);
-      return reply -> checkRequest(request, reply);
+      TradingChecker.Origin origin =
+          new TradingChecker.Origin(record.getSessionId(), record.getTimestampMicros());
+      return reply -> checkRequest(request, origin, reply);
     } else if (type == RecordType.END_OF_DAY
         && record.getBodyLength() >= EndOfDayDecoder.BLOCK_LENGTH) {
       int number =
@@ -124,26 +144,31 @@ public final class RequestChecker {
               .maxUndatedIds();
       return _ -> identities.setUndatedIdLimit(limit);
     }
-    return _ -> {};
+    Consumer<Reason> check =
+        Objects.requireNonNullElseGet(
+            queries.createCheck(record), () -> commands.createCheck(record));
+    return reply -> check.accept(reply.reason());
   }
 
-  private void checkRequest(LoggedRequest request, Reply reply) {
+  private void checkRequest(LoggedRequest request, TradingChecker.Origin origin, Reply reply) {
     reasonCounts.merge(reply.reason(), 1L, Long::sum);
+    queries.observeRequest(request);
     if (request.type() == RecordType.DECISION_QUERY) {
       identities.checkDecisionQuery(request, reply);
-    } else if (request.type() != RecordType.ORDER_STATUS_QUERY
-        && identities.checkRequest(request, reply)) {
-      openOrders.checkDecision(request, reply.reason());
+    } else if (request.type() == RecordType.ORDER_STATUS_QUERY) {
+      queries.checkOrderStatus(request);
+    } else if (identities.checkRequest(request, reply)) {
+      trading.checkDecision(request, origin, reply.reason());
     }
     if (fixChecker != null) {
-      fixChecker.addReply(request, reply, openOrders);
+      fixChecker.addReply(request, reply, trading);
     }
   }
 
   private void applyEndOfDay(long sequence, int number) {
     if (number == endOfDayCount + 1) {
       endOfDayCount = number;
-      openOrders.expireOrders();
+      trading.getModel().expireOrders(sequence);
       controls.addEndOfDay(sequence);
     }
   }
@@ -153,6 +178,6 @@ public final class RequestChecker {
       controls.addDayChange(sequence, TradingDays.fromEpochDay(currentDay));
     }
     dates.changeDays(currentDay, latestDay);
-    openOrders.changeDay(currentDay);
+    trading.getModel().changeDay(currentDay);
   }
 }

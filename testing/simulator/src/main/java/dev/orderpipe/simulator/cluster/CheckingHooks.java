@@ -11,6 +11,7 @@ import dev.orderpipe.replica.stage.Stage;
 import dev.orderpipe.replica.stage.StateMachine;
 import dev.orderpipe.simulator.check.LogChecker;
 import dev.orderpipe.simulator.check.ReplicaObserver;
+import dev.orderpipe.stages.risk.RiskStateMachine;
 import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
 import java.util.List;
@@ -42,6 +43,8 @@ record CheckingHooks(NodeId node, LogChecker log, ReplicaObserver observer, Node
 
   @Override
   public StateMachine decorateStateMachine(StateMachine machine) {
+    observer.setInvariantCheck(
+        machine instanceof RiskStateMachine risk ? risk::checkInvariants : () -> {});
     return new WrongDecisionMachine(machine, node.role(), observer::pollWrongDecision);
   }
 

@@ -13,7 +13,7 @@ class IdentityModelTest {
   private static final int CURRENT_DAY = 12;
 
   private final DateModel dates = new DateModel();
-  private final IdentityModel model = new IdentityModel(dates, new OpenOrderModel());
+  private final IdentityModel model = new IdentityModel(dates, new TradingChecker());
   private long sequence;
 
   /** The ID U is undated, and D10, D11 and D12 have those dates. Sequence numbers count from 1. */
@@ -76,6 +76,7 @@ class IdentityModelTest {
             Side.BUY,
             quantity,
             1,
+            0,
             "",
             isResend),
         new IdentityModel.Reply(reason, originalSequence));

@@ -1,4 +1,4 @@
-package dev.orderpipe.workload.check;
+package dev.orderpipe.workload.model;
 
 /** The state of one account, as the cluster reported it or as the model has it. */
 public record AccountSnapshot(

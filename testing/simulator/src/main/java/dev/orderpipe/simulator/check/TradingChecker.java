@@ -1,0 +1,137 @@
+package dev.orderpipe.simulator.check;
+
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.workload.RequestValues;
+import dev.orderpipe.workload.model.AccountSnapshot;
+import dev.orderpipe.workload.model.BrokerModel;
+import dev.orderpipe.workload.model.ModelAccount;
+import dev.orderpipe.workload.model.ModelOrder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares the decision of every logged request whose key is new with that of a {@link
+ * BrokerModel}.
+ */
+public final class TradingChecker {
+  /** What the log adds to a request. */
+  record Origin(int sessionId, long timeMicros) {}
+
+  /** One name of an open order. {@code order} is valid until the next decision. */
+  public record OrderName(String id, int epochDay, ModelOrder order) {}
+
+  private record Id(long account, String text) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(TradingChecker.class);
+
+  private final BrokerModel model = new BrokerModel();
+  private final RequestValues values = new RequestValues();
+  private final Map<Id, Long> keysById = new HashMap<>();
+  private final List<String> textsByKey = new ArrayList<>();
+  private final SortedMap<String, Long> decisionCounts = new TreeMap<>();
+  private long maxOpenOrders;
+
+  public BrokerModel getModel() {
+    return model;
+  }
+
+  /** Returns how often each type got each reason, on each type of account. */
+  public SortedMap<String, Long> getDecisionCounts() {
+    return decisionCounts;
+  }
+
+  public List<OrderName> listOrderNames(long account) {
+    return model.getAccount(account).listOpenOrders().stream()
+        .flatMap(
+            order ->
+                order.listNameKeys().stream()
+                    .map(
+                        key ->
+                            new OrderName(
+                                textsByKey.get(Math.toIntExact(key)),
+                                order.getNameDay(key),
+                                order)))
+        .toList();
+  }
+
+  void setMaxOpenOrders(long limit) {
+    maxOpenOrders = limit;
+  }
+
+  /** Returns the order with that name, of any date if {@code day} is 0. */
+  @Nullable ModelOrder findOrder(long account, String id, int day) {
+    return model.findOpenOrder(assignKey(account, id), day);
+  }
+
+  boolean isOpen(long account, String id, int day) {
+    return findOrder(account, id, day) != null;
+  }
+
+  void checkDecision(LoggedRequest request, Origin origin, Reason reason) {
+    ModelAccount account = model.getAccount(request.account());
+    AccountSnapshot before = account.getSnapshot();
+    String accountType = account.isCash() ? "cash" : "credit";
+    boolean isFull =
+        request.type() == RecordType.ORDER && model.getOpenOrderCount() >= maxOpenOrders;
+    Reason expected =
+        model.applyRequest(
+            toValues(request, origin), account, isFull ? Reason.TOO_MANY_OPEN_ORDERS : Reason.OK);
+    LOG.debug("{} got {}", request, reason);
+    if (reason != expected) {
+      throw new CheckFailure(
+          TradingChecker.class,
+          "%s got %s, expected %s. The %s account was %s, and the model now has %s and %s"
+              .formatted(
+                  request,
+                  reason,
+                  expected,
+                  accountType,
+                  before,
+                  account.listPositions(),
+                  findOrder(
+                      request.account(),
+                      request.type().hasOrderId() ? request.orderId() : request.id(),
+                      0)));
+    }
+    decisionCounts.merge(
+        accountType + "_" + request.type().name().toLowerCase(Locale.ROOT) + "_" + reason,
+        1L,
+        Long::sum);
+  }
+
+  private RequestValues toValues(LoggedRequest request, Origin origin) {
+    values.reset(request.type(), request.account());
+    values.key = assignKey(request.account(), request.id());
+    values.orderKey = assignKey(request.account(), request.orderId());
+    values.day = request.day();
+    values.orderDay = request.orderDay();
+    values.symbol = request.symbol().isEmpty() ? null : request.symbol();
+    values.side = request.side();
+    values.quantity = request.quantity();
+    values.priceOrAmount = request.priceOrAmount();
+    values.variant = request.variant();
+    values.client = request.client().isEmpty() ? null : request.client();
+    values.gatewayId = origin.sessionId;
+    values.sequence = request.sequence();
+    values.timeMicros = origin.timeMicros;
+    return values;
+  }
+
+  private long assignKey(long account, String id) {
+    return keysById.computeIfAbsent(
+        new Id(account, id),
+        _ -> {
+          textsByKey.add(id);
+          return textsByKey.size() - 1L;
+        });
+  }
+}

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 @SuppressWarnings("restricted")
 public final class NativeMemory {
   private static final int ALIGNMENT_BYTES = 4096;
+  private static final int SMALL_PAGE_PREFIX_BYTES = 2 * HUGE_PAGE_BYTES;
   private static final NativeFunction ALIGNED_ALLOC = new NativeFunction("aligned_alloc");
   private static final NativeFunction FREE = new NativeFunction("free");
 
@@ -47,6 +48,19 @@ public final class NativeMemory {
     }
     MemorySegment segment = allocateSegment(length, HUGE_PAGE_BYTES);
     MemoryPages.requestHugePages(segment);
+    return toBuffer(segment, length);
+  }
+
+  /**
+   * Like {@link #allocateHugePages}, for a buffer that fills from its start. Its first {@link #SMALL_PAGE_PREFIX_BYTES} have small pages, so that a buffer with little content takes little memory and no long
+   * page fault.
+   */
+  public ByteBuffer allocateGrowing(int length) {
+    if (length <= SMALL_PAGE_PREFIX_BYTES) {
+      return allocate(length);
+    }
+    MemorySegment segment = allocateSegment(length, HUGE_PAGE_BYTES);
+    MemoryPages.requestHugePages(segment.asSlice(SMALL_PAGE_PREFIX_BYTES));
     return toBuffer(segment, length);
   }
 

@@ -19,8 +19,8 @@ final class EntryRing {
 
   EntryRing(NativeMemory memory, int capacity) {
     this.capacity = capacity;
-    entries = memory.allocate(capacity * IndexEntry.BYTES);
-    links = memory.allocate(capacity * Integer.BYTES);
+    entries = memory.allocateGrowing(capacity * IndexEntry.BYTES);
+    links = memory.allocateGrowing(capacity * Integer.BYTES);
     entriesAddress = RawMemory.getAddress(entries);
     linksAddress = RawMemory.getAddress(links);
   }

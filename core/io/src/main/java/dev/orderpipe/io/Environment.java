@@ -41,6 +41,11 @@ public interface Environment {
   /** Makes the polling thread call its agent soon. Thread-safe, and cheap while it is running. */
   void wakeUp();
 
+  /** Returns whether this machine's cores are too busy for optional work. Polling thread only. */
+  default boolean isSaturated() {
+    return false;
+  }
+
   /** Returns the record of the polling thread's delays, or null if this environment keeps none. */
   default @Nullable LongCycleLog getLongCycleLog() {
     return null;

@@ -20,8 +20,9 @@ import org.slf4j.LoggerFactory;
  * Moves the ring's entries to the record files on a background thread. It sleeps after each block,
  * because a polling thread that wakes on the same core does not always preempt it.
  *
- * <p>A paced job compresses densely, and keeps up with about 1,300,000 requests/s. From a backlog
- * of {@link #MAX_PACED_BYTES} on, jobs use the fast compression and the shortest pause.
+ * <p>A paced job keeps up with about 1,300,000 requests/s. From a backlog of {@link
+ * #MAX_PACED_BYTES} on, jobs use the shortest pause. Compression is most of the work, so it is
+ * omitted on a saturated machine, and from a backlog of {@link #MAX_DENSE_BYTES} on.
  */
 final class RecordWriter implements Agent, Worker.Job {
   static final long PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -35,7 +36,10 @@ final class RecordWriter implements Agent, Worker.Job {
   /** A full ring delays the live feed, so most of it is a reserve for when this thread starves. */
   private static final int MAX_PACED_BYTES = 1 << 20;
 
+  private static final int MAX_DENSE_BYTES = 4 << 20;
+
   private final BulkMessage entries = new BulkMessage();
+  private final Environment environment;
   private final EntryRing ring;
   private final Disk disk;
   private final RecordAppender appender;
@@ -59,6 +63,7 @@ final class RecordWriter implements Agent, Worker.Job {
   private long jobEndNumber;
   private long jobSyncNumber;
   private boolean isJobPaced;
+  private Compression jobCompression = Compression.DENSE;
 
   RecordWriter(
       Environment environment,
@@ -66,6 +71,7 @@ final class RecordWriter implements Agent, Worker.Job {
       EntryRing ring,
       RecordStore store,
       RecordLimits limits) {
+    this.environment = environment;
     this.ring = ring;
     this.worker = worker;
     disk = store.getDisk();
@@ -109,7 +115,12 @@ final class RecordWriter implements Agent, Worker.Job {
     jobNumber = retainedNumber;
     jobEndNumber = ring.getEndNumber();
     jobSyncNumber = isSyncPending() ? syncNumber : Long.MAX_VALUE;
-    isJobPaced = ring.getBytesFrom(retainedNumber) < MAX_PACED_BYTES;
+    long backlogBytes = ring.getBytesFrom(retainedNumber);
+    isJobPaced = backlogBytes < MAX_PACED_BYTES;
+    jobCompression =
+        backlogBytes < MAX_DENSE_BYTES && !environment.isSaturated()
+            ? Compression.DENSE
+            : Compression.FAST;
     nextJobNs = nowNs + FLUSH_INTERVAL_NS;
     isRunning = true;
     worker.submit(this);
@@ -135,7 +146,7 @@ final class RecordWriter implements Agent, Worker.Job {
       entries.clear();
       int entryCount =
           ring.copyEntries(jobNumber, Long.MAX_VALUE, RecordAppender.BLOCK_BYTES, entries);
-      appender.appendBlock(entries, isJobPaced ? Compression.DENSE : Compression.FAST);
+      appender.appendBlock(entries, jobCompression);
       jobNumber += entryCount;
     }
     if (jobNumber >= jobSyncNumber) {

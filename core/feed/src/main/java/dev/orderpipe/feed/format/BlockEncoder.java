@@ -13,8 +13,8 @@ public final class BlockEncoder {
   public enum Compression {
     /** 24 bytes and 100 ns per request. */
     DENSE(-5),
-    /** 30 bytes and 50 ns per request. */
-    FAST(-20);
+    /** Hardly more than a copy: 34 bytes and under 10 ns per request. */
+    FAST(-10_000);
 
     private final int zstdLevel;
 

@@ -240,6 +240,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   }
 
   @Override
+  public boolean isSaturated() {
+    return ownCore != null && ownCore.isPromoted();
+  }
+
+  @Override
   public @Nullable LongCycleLog getLongCycleLog() {
     return longCycles;
   }

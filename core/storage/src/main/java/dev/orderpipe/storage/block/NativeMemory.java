@@ -52,8 +52,9 @@ public final class NativeMemory {
   }
 
   /**
-   * Like {@link #allocateHugePages}, for a buffer that fills from its start. Its first {@link #SMALL_PAGE_PREFIX_BYTES} have small pages, so that a buffer with little content takes little memory and no long
-   * page fault.
+   * Like {@link #allocateHugePages}, for a buffer that fills from its start. Its first {@link
+   * #SMALL_PAGE_PREFIX_BYTES} have small pages, so that a buffer with little content takes little
+   * memory and no long page fault.
    */
   public ByteBuffer allocateGrowing(int length) {
     if (length <= SMALL_PAGE_PREFIX_BYTES) {

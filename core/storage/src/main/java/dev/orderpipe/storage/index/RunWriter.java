@@ -43,7 +43,8 @@ final class RunWriter {
     blockFormat = new RunBlock(layout);
     files = runtime.getFiles();
     sortedOffsetsAddress =
-        RawMemory.getAddress(runtime.getMemory().allocateHugePages(Integer.BYTES << layout.runBits()));
+        RawMemory.getAddress(
+            runtime.getMemory().allocateHugePages(Integer.BYTES << layout.runBits()));
     blockIndexesAddress =
         RawMemory.getAddress(runtime.getMemory().allocate(Short.BYTES << layout.runBits()));
     slicer = new WorkSlicer(runtime.getTurns());

@@ -8,32 +8,32 @@ import java.util.List;
  * The processors of one node's threads. All nodes of a machine compute the same division.
  *
  * @param polling the one processor of this node's polling thread
+ * @param pollingOverflow those of that thread while it starves on {@code polling}; empty if it
+ *     stays
  * @param background those of its other threads
  * @param overflow those of a thread that starves on {@code background}
  * @param isIsolated whether {@code background} excludes the processors of all polling threads
  * @param isExclusive whether no other thread uses {@code polling}
  */
 record CoreAssignment(
-    BitSet polling, BitSet background, BitSet overflow, boolean isIsolated, boolean isExclusive) {
+    BitSet polling,
+    BitSet pollingOverflow,
+    BitSet background,
+    BitSet overflow,
+    boolean isIsolated,
+    boolean isExclusive) {
   /** The background work of this many nodes fits one core at moderate rates. */
   private static final int NODES_PER_BACKGROUND_CORE = 4;
-
-  /**
-   * Gives each node of a 4-core server its own core, which it shares with background threads. That
-   * raises the highest rate from 1,300,000 to 1,700,000 requests/s, but nearly doubles the worst
-   * second's p99 at 400,000/s. Set it for rates above 1,000,000/s; see journal/own-core.md.
-   */
-  static final String AVOID_PAIRS_PROPERTY = "orderpipe.avoidsCorePairs";
 
   static CoreAssignment create(PollingSettings settings, BitSet allowed, BitSet diskProcessors) {
     BitSet overflow = DiskAffinity.removeProcessors(allowed, diskProcessors);
     int threadCount = settings.pinnedThreadCount();
-    boolean allowsPairs =
-        threadCount >= NODES_PER_BACKGROUND_CORE && !Boolean.getBoolean(AVOID_PAIRS_PROPERTY);
+    boolean allowsPairs = threadCount >= NODES_PER_BACKGROUND_CORE;
     if (allowed.cardinality() < (allowsPairs ? threadCount : threadCount + 1)) {
       int[] processors = allowed.stream().toArray();
       return new CoreAssignment(
           createMask(List.of(processors[settings.ownCoreIndex() % processors.length])),
+          /* pollingOverflow= */ new BitSet(),
           overflow,
           overflow,
           /* isIsolated= */ false,
@@ -53,12 +53,24 @@ record CoreAssignment(
     int pairCount = backgroundCount + threadCount - processors.size();
     int index = settings.ownCoreIndex();
     int pollingIndex = Math.max(index / 2, index - pairCount);
+    // On a saturated machine, the first thread of each pair, which is the busiest, keeps the pair's
+    // processor to itself. The other threads share the rest.
+    BitSet pairProcessors =
+        createMask(processors.subList(backgroundCount, backgroundCount + pairCount));
+    BitSet pollingOverflow = new BitSet();
+    boolean isExclusive = index >= 2 * pairCount;
+    if (pairCount > 0 && (isExclusive || index % 2 == 1)) {
+      pollingOverflow.or(allowed);
+      pollingOverflow.andNot(pairProcessors);
+    }
+    overflow.andNot(pairProcessors);
     return new CoreAssignment(
         createMask(List.of(processors.get(backgroundCount + pollingIndex))),
+        pollingOverflow,
         createMask(processors.subList(0, backgroundCount)),
         overflow,
         /* isIsolated= */ true,
-        /* isExclusive= */ index >= 2 * pairCount);
+        isExclusive);
   }
 
   private static BitSet createMask(List<Integer> processors) {

@@ -1,5 +1,6 @@
 package dev.orderpipe.io.system.scheduling;
 
+import static dev.orderpipe.io.system.scheduling.StarvationGuard.PROMOTION_NS;
 import static dev.orderpipe.io.system.scheduling.ThreadAffinity.CURRENT_THREAD;
 
 import dev.orderpipe.io.Environment.Priority;
@@ -13,15 +14,22 @@ import org.jspecify.annotations.Nullable;
  * timer tick, up to 4 ms later. So where the machine has a core per node, all other threads are
  * isolated from the polling threads' cores. On a smaller one, workers run in Linux's idle class. A
  * polling thread spins only on an exclusive core. Otherwise it blocks between cycles, and a spinner
- * in the idle class keeps the core from halting. See journal/own-core.md.
+ * in the idle class keeps the core from halting.
+ *
+ * <p>A thread that starves in this layout is promoted: it may use other cores, and does not spin.
+ * So the threads of a saturated machine share its cores. See journal/own-core.md.
  */
 public final class OwnCore implements AutoCloseable {
   /** Below the workers, but high enough to release the JVM's locks soon. */
   private static final int COMPILER_NICE_VALUE = 5;
 
   // The share of time for which a thread may wait for a core before it is promoted.
+  private static final double MAX_EXCLUSIVE_WAIT_SHARE = 0.15;
   private static final double MAX_ISOLATED_WAIT_SHARE = 0.35;
   private static final double MAX_IDLE_CLASS_WAIT_SHARE = 0.8;
+
+  /** Each return to an overloaded core delays requests for a sample interval of the guard. */
+  private static final long MAX_POLLING_PROMOTION_NS = 16 * PROMOTION_NS;
 
   /** The workers that started before the claim, by thread ID. */
   private final Map<Integer, Priority> workerPriorities = new ConcurrentHashMap<>();
@@ -34,6 +42,9 @@ public final class OwnCore implements AutoCloseable {
   private @Nullable CoreSpinner spinner;
   private volatile int pollingThreadId = -1;
   private volatile boolean claimed;
+
+  /** Only the polling thread accesses it. */
+  private boolean isPromoted;
 
   public OwnCore(PollingSettings settings, BooleanSupplier allowsSpinning) {
     this.settings = settings;
@@ -64,11 +75,13 @@ public final class OwnCore implements AutoCloseable {
       }
     }
     ThreadAffinity.setMask(CURRENT_THREAD, cores.polling());
+    if (!cores.pollingOverflow().isEmpty()) {
+      guard.watchThread(
+          pollingThreadId,
+          cores.isExclusive() ? MAX_EXCLUSIVE_WAIT_SHARE : MAX_ISOLATED_WAIT_SHARE,
+          MAX_POLLING_PROMOTION_NS);
+    }
     if (!cores.isExclusive()) {
-      if (cores.isIsolated()) {
-        // A pair's core would otherwise limit the rate.
-        guard.watchThread(pollingThreadId, MAX_ISOLATED_WAIT_SHARE);
-      }
       // The new thread inherits the pinning.
       spinner =
           new CoreSpinner(
@@ -81,7 +94,12 @@ public final class OwnCore implements AutoCloseable {
 
   /** Returns whether no other thread uses the polling thread's core, so that it can spin. */
   public boolean isExclusive() {
-    return claimed && cores.isExclusive();
+    return claimed && cores.isExclusive() && !isPromoted;
+  }
+
+  /** Returns whether the polling thread has left its core, because the machine is saturated. */
+  public boolean isPromoted() {
+    return isPromoted;
   }
 
   /** Undoes the pinning that the calling thread may have inherited. */
@@ -97,7 +115,7 @@ public final class OwnCore implements AutoCloseable {
   }
 
   public void preventHalt() {
-    if (spinner != null) {
+    if (spinner != null && !isPromoted) {
       spinner.extendSpinning();
     }
   }
@@ -125,25 +143,30 @@ public final class OwnCore implements AutoCloseable {
       if (!isBackground) {
         ThreadScheduling.requestShortTimeSlice(threadId);
       }
-      guard.watchThread(threadId, MAX_ISOLATED_WAIT_SHARE);
+      guard.watchThread(threadId, MAX_ISOLATED_WAIT_SHARE, PROMOTION_NS);
     } else if (usesIdleClass && isBackground) {
       demoteThread(threadId);
-      guard.watchThread(threadId, MAX_IDLE_CLASS_WAIT_SHARE);
+      guard.watchThread(threadId, MAX_IDLE_CLASS_WAIT_SHARE, PROMOTION_NS);
     }
   }
 
   private void demoteThread(int threadId) {
     if (usesIdleClass) {
       ThreadScheduling.enterIdleClass(threadId);
+    } else if (threadId == pollingThreadId) {
+      isPromoted = false;
+      ThreadAffinity.setMask(threadId, cores.polling());
     } else {
-      ThreadAffinity.setMask(
-          threadId, threadId == pollingThreadId ? cores.polling() : cores.background());
+      ThreadAffinity.setMask(threadId, cores.background());
     }
   }
 
   private void promoteThread(int threadId) {
     if (usesIdleClass) {
       ThreadScheduling.leaveIdleClass(threadId);
+    } else if (threadId == pollingThreadId) {
+      isPromoted = true;
+      ThreadAffinity.setMask(threadId, cores.pollingOverflow());
     } else {
       ThreadAffinity.setMask(threadId, cores.overflow());
     }

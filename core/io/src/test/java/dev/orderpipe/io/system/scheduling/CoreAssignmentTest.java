@@ -3,7 +3,6 @@ package dev.orderpipe.io.system.scheduling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -53,22 +52,32 @@ class CoreAssignmentTest {
     assertThat(cores.isExclusive()).isEqualTo(isExclusive);
   }
 
-  @Test
-  void givesEachNodeItsOwnCoreIfPairsAreAvoided() {
-    PollingSettings settings = new PollingSettings(true, 1000, false).withOwnCore(1, 4);
-    System.setProperty(CoreAssignment.AVOID_PAIRS_PROPERTY, "true");
-    try {
-      assertThat(CoreAssignment.create(settings, parseMask("4567"), parseMask("")))
-          .isEqualTo(
-              new CoreAssignment(
-                  parseMask("5"),
-                  parseMask("4567"),
-                  parseMask("4567"),
-                  /* isIsolated= */ false,
-                  /* isExclusive= */ false));
-    } finally {
-      System.clearProperty(CoreAssignment.AVOID_PAIRS_PROPERTY);
-    }
+  @ParameterizedTest
+  @CsvSource(
+      useHeadersInDisplayName = true,
+      textBlock =
+          """
+          allowed,  disk, index, threadCount, pollingOverflow, overflow
+          0123,     3,    0,     4,           '',              02
+          0123,     3,    1,     4,           023,             02
+          0123,     3,    3,     4,           023,             02
+          01234567, '',   2,     8,           '',              014567
+          01234567, '',   3,     8,           014567,          014567
+          012345,   5,    1,     4,           '',              01234
+          01,       1,    1,     4,           '',              01
+          """)
+  void reservesTheProcessorOfAPairForItsFirstThreadUnderOverload(
+      String allowed,
+      String disk,
+      int index,
+      int threadCount,
+      String pollingOverflow,
+      String overflow) {
+    PollingSettings settings =
+        new PollingSettings(true, 1000, false).withOwnCore(index, threadCount);
+    CoreAssignment cores = CoreAssignment.create(settings, parseMask(allowed), parseMask(disk));
+    assertThat(cores.pollingOverflow()).isEqualTo(parseMask(pollingOverflow));
+    assertThat(cores.overflow()).isEqualTo(parseMask(overflow));
   }
 
   private static BitSet parseMask(String digits) {

@@ -15,6 +15,10 @@ mkdir -p "$LATE_DAY/$epoch_day-$id_count"
 benchmarks/run-storage late-day --ids "$id_count" --epoch-day "$epoch_day" "$LATE_DAY/$epoch_day-$id_count" "$scratch"/*/data/order-*
 run_on_servers restart_server >/dev/null
 wait_for_cluster
+if grep "cannot obtain" "$scratch"/*/logs/order-*.log >&2; then
+  echo "error: the IDs in $LATE_DAY were not loaded; delete that directory if another build wrote it" >&2
+  exit 1
+fi
 run_on 0 ./orderpipe warm-up "$CLUSTER" >/dev/null
 run_on 0 ./orderpipe bench "$CLUSTER" --traffic resting-orders --rate 800000 --warmup 0 --seconds $((open_order_count / 770000 + 1)) \
   --no-separate-sockets 2>&1 | tail -n 1 >&2

@@ -15,8 +15,9 @@ final class KeyIndex extends Slabs {
   static final int MAX_BYTES_PER_KEY = 32;
 
   private static final int ENTRY_BITS = 13;
+  static final int BUCKET_CAPACITY = 1 << ENTRY_BITS;
   private static final int ENTRY_MASK = (1 << ENTRY_BITS) - 1;
-  private static final int MAX_BUCKET_SIZE = (1 << ENTRY_BITS) / 2;
+  private static final int MAX_BUCKET_SIZE = BUCKET_CAPACITY / 2;
   private static final int LARGE_SLAB_BUCKETS = 64;
 
   /** Few searches go further. */
@@ -128,12 +129,56 @@ final class KeyIndex extends Slabs {
   /** Adds {@code row}, whose key has {@code hash} and is not in the index. */
   void addRow(int hash, int row) {
     long bucket = getBucket(hash);
-    while (bucketSizes[getBucketOrdinal(bucket)] == MAX_BUCKET_SIZE) {
+    while (bucketSizes[getBucketOrdinal(bucket)] >= MAX_BUCKET_SIZE) {
       splitBucket(hash);
       bucket = getBucket(hash);
     }
     int start = hash == searchedHash ? hash + searchedDistance : hash;
-    addEntry(bucket, ((long) hash << Integer.SIZE) | (row + 1L), start);
+    addEntry(bucket, createEntry(hash, row), start);
+  }
+
+  int getBucketCount() {
+    return bucketCount;
+  }
+
+  int findBucketOrdinal(int hash) {
+    return getBucketOrdinal(getBucket(hash));
+  }
+
+  /** For an {@link IndexBuilder}: stores {@code entry} at any index of the empty bucket. */
+  void stageEntry(int hash, int indexInBucket, long entry) {
+    int location = (int) getBucket(hash);
+    getSlab(location)[getBase(location) + indexInBucket] = entry;
+  }
+
+  /**
+   * Makes the staged entries, whose indexes fit {@code scratch}, searchable. Threads may arrange
+   * different buckets at once. {@link #splitOverfullBuckets} must follow.
+   */
+  void arrangeStagedEntries(int ordinal, long[] scratch) {
+    int location = getLocation(ordinal);
+    long[] slab = getSlab(location);
+    int base = getBase(location);
+    System.arraycopy(slab, base, scratch, 0, scratch.length);
+    Arrays.fill(slab, base, base + scratch.length, 0);
+    int size = 0;
+    for (long entry : scratch) {
+      if (entry != 0) {
+        slab[base + findVacancy(slab, base, getHash(entry))] = entry;
+        size++;
+      }
+    }
+    bucketSizes[ordinal] = size;
+  }
+
+  void splitOverfullBuckets() {
+    int depth = directoryDepth;
+    for (long prefix = 0; prefix < 1L << depth; prefix++) {
+      int hash = (int) (prefix << (Integer.SIZE - depth));
+      if (bucketSizes[findBucketOrdinal(hash)] > MAX_BUCKET_SIZE) {
+        splitBucket(hash);
+      }
+    }
   }
 
   /** Removes {@code row}, and shifts later entries back, so that no probe sequence has a gap. */
@@ -241,12 +286,16 @@ final class KeyIndex extends Slabs {
     return Slabs.getUnitIndex(location) << ENTRY_BITS;
   }
 
-  private static int getHash(long entry) {
+  static long createEntry(int hash, int row) {
+    return ((long) hash << Integer.SIZE) | (row + 1L);
+  }
+
+  static int getHash(long entry) {
     return (int) (entry >>> Integer.SIZE);
   }
 
   /** Returns {@link LongTable#ABSENT} for a vacant entry. */
-  private static int getRow(long entry) {
+  static int getRow(long entry) {
     return (int) entry - 1;
   }
 }

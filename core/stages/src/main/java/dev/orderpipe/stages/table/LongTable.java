@@ -175,22 +175,12 @@ public final class LongTable extends Rows {
     return isOccupied ? insertRow(movedColumns) : ABSENT;
   }
 
-  /** Derives the index and the hash from the rows that a load has written to an empty table. */
-  void adoptLoadedRows(TableSummary summary, SegmentValues segmentHashes) {
+  /** Adopts the rows that a load has written to an empty table, and has indexed. */
+  void adoptLoadedRows(TableSummary summary, long rowsHash) {
     rowCount = summary.rowCount();
     size = summary.size();
     firstVacantRow = summary.firstVacantRow();
-    index.reset(size);
-    RowPrefetcher prefetcher = new RowPrefetcher(this);
-    long[] keys = new long[SEGMENT_ROWS];
-    for (int segment = 0; segment < summary.getSegmentCount(); segment++) {
-      int firstRow = getRowAt(segment * SEGMENT_ROWS);
-      int count = summary.countRows(segment);
-      long hash = hashRows(firstRow, count, getSlab(firstRow), getOffset(firstRow));
-      segmentHashes.setValue(segment, hash);
-      shared.contentHash += hash;
-      indexRows(firstRow, count, keys, prefetcher);
-    }
+    shared.contentHash += rowsHash;
   }
 
   /** Thread-safe. Hashes consecutive rows, which {@code source} has in the layout of a slab. */
@@ -305,17 +295,5 @@ public final class LongTable extends Rows {
     int row = requireUnit(rowCount++);
     Arrays.fill(getSlab(row), getOffset(row), getOffset(row) + columnCount, 0);
     return row;
-  }
-
-  private void indexRows(int firstRow, int count, long[] keys, RowPrefetcher prefetcher) {
-    for (int i = 0; i < count; i++) {
-      keys[i] = getValue(firstRow + i, 0);
-    }
-    prefetcher.loadIndexEntries(keys, count);
-    for (int i = 0; i < count; i++) {
-      if (keys[i] != 0) {
-        index.addRow(prefetcher.getHashes()[i], firstRow + i);
-      }
-    }
   }
 }

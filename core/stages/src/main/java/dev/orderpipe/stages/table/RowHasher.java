@@ -1,5 +1,7 @@
 package dev.orderpipe.stages.table;
 
+import java.util.stream.IntStream;
+
 /**
  * The terms of a content hash, which is the sum of all values, each multiplied by a weight of its
  * row and one of its column. So a change needs only its difference, and a column of zeros, such as
@@ -8,6 +10,9 @@ package dev.orderpipe.stages.table;
 final class RowHasher {
   /** 2^64 divided by the golden ratio. */
   static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  private static final long[] COLUMN_WEIGHTS =
+      IntStream.range(0, Rows.MAX_COLUMN_COUNT).mapToLong(RowHasher::computeColumnWeight).toArray();
 
   private RowHasher() {}
 
@@ -24,7 +29,7 @@ final class RowHasher {
   static long sumColumns(long[] source, int offset, int columnCount) {
     long sum = 0;
     for (int column = 0; column < columnCount; column++) {
-      sum += source[offset + column] * computeColumnWeight(column);
+      sum += source[offset + column] * COLUMN_WEIGHTS[column];
     }
     return sum;
   }

@@ -80,8 +80,9 @@ final class TableReader {
   }
 
   /** Makes the table usable after the last file, and sets the hash of each segment. */
-  void finishTable(SegmentValues segmentHashes) {
-    table.adoptLoadedRows(summary, segmentHashes);
+  void finishTable(SegmentValues segmentHashes) throws IOException {
+    table.adoptLoadedRows(
+        summary, new IndexBuilder(table, summary, segmentHashes).build(environment));
   }
 
   /** Returns the number of segments through the last one that any file has. */

@@ -1,0 +1,106 @@
+package dev.orderpipe.stages.table;
+
+import dev.orderpipe.io.Environment;
+import java.io.IOException;
+import java.util.function.IntConsumer;
+import java.util.stream.LongStream;
+
+/**
+ * Derives the index and the hashes of a loaded table on two threads. Inserting the rows in their
+ * order would miss the cache for each. So the first pass only appends each entry to its bucket's
+ * memory, and the second arranges one bucket at a time.
+ */
+final class IndexBuilder {
+  private static final int THREAD_COUNT = 2;
+
+  /** The threads alternate after so many segments, so each gets half of the occupied rows. */
+  private static final int SEGMENTS_PER_TURN = 64;
+
+  /** Exceeds a thread's share of the largest bucket, and leaves a quarter of it vacant. */
+  private static final int MAX_APPENDED_ENTRIES = KeyIndex.BUCKET_CAPACITY * 3 / 4 / THREAD_COUNT;
+
+  private final LongTable table;
+  private final KeyIndex index;
+  private final TableSummary summary;
+  private final SegmentValues segmentHashes;
+
+  /** By thread and bucket. */
+  private final int[][] appendedCounts;
+
+  /** By thread: the entries of buckets that many equal values of column 0 have filled. */
+  private final LongStream.Builder[] excessEntries = {LongStream.builder(), LongStream.builder()};
+
+  IndexBuilder(LongTable table, TableSummary summary, SegmentValues segmentHashes) {
+    this.table = table;
+    this.summary = summary;
+    this.segmentHashes = segmentHashes;
+    index = table.getIndex();
+    index.reset(summary.size());
+    appendedCounts = new int[THREAD_COUNT][index.getBucketCount()];
+  }
+
+  /** Fills the index and {@code segmentHashes}, and returns the sum of those. Blocking. */
+  long build(Environment environment) throws IOException {
+    segmentHashes.setValue(summary.getSegmentCount(), 0); // The threads must not grow it.
+    runOnBothThreads(environment, this::appendEntries);
+    runOnBothThreads(environment, this::arrangeBuckets);
+    index.splitOverfullBuckets();
+    for (LongStream.Builder entries : excessEntries) {
+      entries
+          .build()
+          .forEach(entry -> index.addRow(KeyIndex.getHash(entry), KeyIndex.getRow(entry)));
+    }
+    long hash = 0;
+    for (int segment = 0; segment < summary.getSegmentCount(); segment++) {
+      hash += segmentHashes.getValue(segment);
+    }
+    return hash;
+  }
+
+  private void runOnBothThreads(Environment environment, IntConsumer pass) throws IOException {
+    environment.runConcurrently(
+        () -> {
+          pass.accept(0);
+          return this;
+        },
+        () -> pass.accept(1));
+  }
+
+  private void appendEntries(int thread) {
+    for (int segment = 0; segment < summary.getSegmentCount(); segment++) {
+      if (segment / SEGMENTS_PER_TURN % THREAD_COUNT == thread) {
+        appendSegment(thread, segment);
+      }
+    }
+  }
+
+  private void appendSegment(int thread, int segment) {
+    int firstRow = table.getRowAt(segment * Rows.SEGMENT_ROWS);
+    int rowCount = summary.countRows(segment);
+    long[] slab = table.getSlab(firstRow);
+    segmentHashes.setValue(
+        segment, table.hashRows(firstRow, rowCount, slab, table.getOffset(firstRow)));
+    int[] counts = appendedCounts[thread];
+    for (int row = firstRow; row < firstRow + rowCount; row++) {
+      long key = slab[table.getOffset(row)];
+      if (key == 0) {
+        continue;
+      }
+      int hash = index.hashKey(key);
+      int bucket = index.findBucketOrdinal(hash);
+      long entry = KeyIndex.createEntry(hash, row);
+      if (counts[bucket] < MAX_APPENDED_ENTRIES) {
+        index.stageEntry(hash, thread * MAX_APPENDED_ENTRIES + counts[bucket]++, entry);
+      } else {
+        excessEntries[thread].add(entry);
+      }
+    }
+  }
+
+  private void arrangeBuckets(int thread) {
+    long[] scratch = new long[THREAD_COUNT * MAX_APPENDED_ENTRIES];
+    for (int bucket = thread; bucket < index.getBucketCount(); bucket += THREAD_COUNT) {
+      index.arrangeStagedEntries(bucket, scratch);
+    }
+  }
+}

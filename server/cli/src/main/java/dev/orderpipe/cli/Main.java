@@ -44,6 +44,7 @@ import dev.orderpipe.cli.traffic.AccountCommand;
 import dev.orderpipe.cli.traffic.BenchCommand;
 import dev.orderpipe.cli.traffic.BenchMergeCommand;
 import dev.orderpipe.cli.traffic.DemoCommand;
+import dev.orderpipe.cli.traffic.OrdersCommand;
 import dev.orderpipe.cli.traffic.ReplayCommand;
 import dev.orderpipe.cli.traffic.SubmitCommand;
 import dev.orderpipe.io.system.disk.PrivateFiles;
@@ -78,6 +79,7 @@ public final class Main {
           StatusCommand.class,
           SubmitCommand.class,
           AccountCommand.class,
+          OrdersCommand.class,
           AccountsCommand.class,
           ReplayCommand.class,
           GatewayCommand.class,

@@ -3,6 +3,7 @@ package dev.orderpipe.cli.control;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.orderpipe.cli.support.DirectoryParameter;
@@ -10,15 +11,21 @@ import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.Control;
 import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.client.Request;
+import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Money;
+import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.supervisor.operator.ControlListing;
 import dev.orderpipe.supervisor.operator.OperatorException;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -26,9 +33,11 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The {@code controls} command. */
-@Command(name = "controls", description = "List the engaged kill switches and the order limits.")
+@Command(
+    name = "controls",
+    description = "List the engaged kill switches, the limits and the settings.")
 public final class ControlsCommand implements Callable<Integer> {
-  private static final String ROW_FORMAT = "%-8s %-20s %-11s %12s %20s  %s%n";
+  private static final String ROW_FORMAT = "%-8s %-20s %-11s %12s %20s  %-10s  %s";
 
   @Spec private CommandSpec spec;
   @Mixin private DirectoryParameter directory;
@@ -67,6 +76,7 @@ public final class ControlsCommand implements Callable<Integer> {
                   "max_quantity",
                   control.maxQuantity() == 0 ? null : Long.valueOf(control.maxQuantity()))
               .put("max_value", control.maxValue() == 0 ? null : Money.format(control.maxValue()));
+      fields.setAll(describeOtherControls(control));
       listing.partitions().forEach(fields.putArray("partitions")::add);
     }
     spec.commandLine().getOut().println(root.toPrettyString());
@@ -78,19 +88,56 @@ public final class ControlsCommand implements Callable<Integer> {
       output.println("No kill switch is engaged, and no order limit is set.");
       return;
     }
-    output.printf(
-        ROW_FORMAT, "SCOPE", "TARGET", "KILL SWITCH", "MAX QUANTITY", "MAX VALUE", "PARTITIONS");
+    printRow(
+        output,
+        "SCOPE",
+        "TARGET",
+        "KILL SWITCH",
+        "MAX QUANTITY",
+        "MAX VALUE",
+        "PARTITIONS",
+        "OTHER");
     for (ControlListing listing : listings) {
       Control control = listing.control();
-      output.printf(
-          ROW_FORMAT,
+      printRow(
+          output,
           formatScope(control),
           formatTarget(control),
           control.engaged() ? "engaged" : "-",
           control.maxQuantity() == 0 ? "-" : Long.toString(control.maxQuantity()),
           control.maxValue() == 0 ? "-" : Money.format(control.maxValue()),
-          listing.partitions().size() == partitionCount ? "all" : "only " + listing.partitions());
+          listing.partitions().size() == partitionCount ? "all" : "only " + listing.partitions(),
+          describeOtherControls(control)
+              .propertyStream()
+              .filter(
+                  field ->
+                      !field.getValue().isNull() && !field.getValue().equals(BooleanNode.FALSE))
+              .map(field -> field.getKey() + "=" + field.getValue().asText())
+              .collect(Collectors.joining(" ")));
     }
+  }
+
+  private static void printRow(PrintWriter output, Object... cells) {
+    output.println(ROW_FORMAT.formatted(cells).stripTrailing());
+  }
+
+  /** The firm's {@code max_exposure} is the budget of each listed partition. */
+  private static ObjectNode describeOtherControls(Control control) {
+    int collar = control.collarBasisPoints();
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put("collar_percent", collar == 0 ? null : BigDecimal.valueOf(collar, 2).toPlainString())
+        .put("max_duplicates", omitZero(control.maxDuplicates()))
+        .put(
+            "max_exposure",
+            control.maxExposure() == Request.UNLIMITED ? null : Money.format(control.maxExposure()))
+        .put("orders_per_second", omitZero(control.ordersPerSecond()))
+        .put("venue_confirmation", control.requiresVenueConfirmation())
+        .put("max_price_age_ms", omitZero(control.maxPriceAgeMillis()));
+  }
+
+  private static @Nullable Integer omitZero(int value) {
+    return value == 0 ? null : value;
   }
 
   private static String formatScope(Control control) {
@@ -98,6 +145,9 @@ public final class ControlsCommand implements Callable<Integer> {
   }
 
   private static String formatTarget(Control control) {
-    return control.target() == 0 ? control.client() : Long.toString(control.target());
+    if (control.scope() == KillScope.GROUP) {
+      return AccountIds.formatGroup(control.target());
+    }
+    return control.target() == 0 ? control.client() : AccountIds.format(control.target());
   }
 }

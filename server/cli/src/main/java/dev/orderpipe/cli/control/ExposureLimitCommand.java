@@ -1,10 +1,17 @@
 package dev.orderpipe.cli.control;
 
+import dev.orderpipe.client.Control;
+import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.Request;
+import dev.orderpipe.client.Result;
 import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Money;
+import dev.orderpipe.protocol.Ranges;
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -26,7 +33,11 @@ public final class ExposureLimitCommand implements Callable<Integer> {
         description = "The accounts whose names start with NAME and a colon.")
     @Nullable String group;
 
-    @Option(names = "--firm", description = "All accounts. Each partition gets an equal budget.")
+    @Option(
+        names = "--firm",
+        description =
+            "All accounts. Each partition gets its exposure and an equal share of the rest, so"
+                + " repeat the command to rebalance.")
     boolean firm;
   }
 
@@ -45,18 +56,22 @@ public final class ExposureLimitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    int partitionCount = scope.firm ? options.readConfig().getPartitionCount() : 1;
-    options.sendCommand(
-        (operator, cause) ->
-            new Request()
-                .setExposureLimit(
-                    scope.group == null ? AccountIds.NO_GROUP : AccountIds.parseGroup(scope.group),
-                    amount.equalsIgnoreCase("none")
-                        ? Request.UNLIMITED
-                        : parseAmount() / partitionCount,
-                    operator,
-                    cause),
-        /* namesAccount= */ !scope.firm);
+    long limit = amount.equalsIgnoreCase("none") ? Request.UNLIMITED : parseAmount();
+    if (scope.firm && limit != Request.UNLIMITED && options.readConfig().getPartitionCount() > 1) {
+      divideFirmLimit(limit);
+    } else {
+      options.sendCommand(
+          (operator, cause) ->
+              new Request()
+                  .setExposureLimit(
+                      scope.group == null
+                          ? AccountIds.NO_GROUP
+                          : AccountIds.parseGroup(scope.group),
+                      limit,
+                      operator,
+                      cause),
+          /* namesAccount= */ !scope.firm);
+    }
     spec.commandLine()
         .getOut()
         .printf(
@@ -64,11 +79,44 @@ public final class ExposureLimitCommand implements Callable<Integer> {
     return 0;
   }
 
-  private long parseAmount() {
-    long limit = Money.parse(amount);
-    if (limit < 0) {
-      throw CommandException.forBadInput("--amount must be 0 or more, or 'none', but is " + amount);
+  private void divideFirmLimit(long limit) throws IOException {
+    try (GatewayClient client = options.connectOperator()) {
+      FirmBudgets.divideLimit(
+          limit,
+          client.getPartitionCount(),
+          partition -> readUsage(client, partition),
+          (partition, budget) -> {
+            Request command =
+                options.createCommand(
+                    (operator, cause) ->
+                        new Request()
+                            .setExposureLimit(AccountIds.NO_GROUP, budget, operator, cause));
+            ControlOptions.checkResults(
+                List.of(client.submit(command.setPartition(partition)).join()));
+          });
     }
-    return limit;
+  }
+
+  /** The firm's control is the first one. */
+  private static FirmBudgets.Usage readUsage(GatewayClient client, int partition) {
+    Result result = client.submit(new Request().setControlQuery(0).setPartition(partition)).join();
+    if (result.getReason() != Reason.NOT_FOUND) {
+      ControlOptions.checkResults(List.of(result));
+    }
+    Control control = result.getControl();
+    return control == null || control.scope() != KillScope.FIRM
+        ? new FirmBudgets.Usage(Request.UNLIMITED, 0)
+        : new FirmBudgets.Usage(control.maxExposure(), control.exposure());
+  }
+
+  private long parseAmount() {
+    try {
+      long limit = Money.parse(amount);
+      Ranges.checkAtLeast("--amount", limit, 0);
+      return limit;
+    } catch (IllegalArgumentException _) {
+      throw CommandException.forBadInput(
+          "--amount must be 'none', or 0 or more with at most 4 decimals, but is '" + amount + "'");
+    }
   }
 }

@@ -5,9 +5,18 @@ import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.client.QueryException;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
+import dev.orderpipe.protocol.AccountIds;
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,16 +28,52 @@ final class SingleRequestOptions {
   @Mixin private DirectoryParameter directory;
   @Mixin private TimeoutOption timeoutOption;
 
-  @Option(names = "--json", description = "Print a JSON object.")
+  @Option(names = "--json", description = "Print JSON.")
   private boolean json;
 
+  Path getDirectory() {
+    return directory.getDirectory().path();
+  }
+
+  Duration getTimeout() {
+    return timeoutOption.getTimeout();
+  }
+
+  GatewayClient connectOperator() throws IOException {
+    GatewaySettings settings = GatewaySettings.DEFAULT.withRequestTimeout(getTimeout());
+    return GatewayClient.connect(ClusterAccess.readOperator(getDirectory()), settings);
+  }
+
   Result sendRequest(Request request) throws IOException {
-    GatewaySettings settings =
-        GatewaySettings.DEFAULT.withRequestTimeout(timeoutOption.getTimeout());
-    ClusterAccess access = ClusterAccess.readOperator(directory.getDirectory().path());
-    try (GatewayClient client = GatewayClient.connect(access, settings)) {
+    try (GatewayClient client = connectOperator()) {
       return client.submit(request).join();
     }
+  }
+
+  /** Fails the command unless {@code reason} is that of an answered query of {@code account}. */
+  static void checkQuery(long account, Reason reason) {
+    if (reason == Reason.UNKNOWN_ACCOUNT) {
+      throw CommandException.forFailure(
+          "account " + AccountIds.format(account) + " does not exist");
+    }
+    if (reason != Reason.OK) {
+      throw CommandException.forFailure("the cluster did not answer the query: " + reason);
+    }
+  }
+
+  static <T> List<T> awaitList(long account, CompletableFuture<List<T>> pages) {
+    try {
+      return pages.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof QueryException failure) {
+        checkQuery(account, failure.getReason());
+      }
+      throw e;
+    }
+  }
+
+  boolean printsJson() {
+    return json;
   }
 
   String formatFields(ObjectNode fields) {

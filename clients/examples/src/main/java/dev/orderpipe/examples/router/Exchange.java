@@ -1,44 +1,32 @@
 package dev.orderpipe.examples.router;
 
+import dev.orderpipe.client.OrderState;
 import dev.orderpipe.subscriber.FeedEvent;
+import java.io.IOException;
 import java.util.List;
 
 /**
  * The venue to which a {@link Router} sends the orders of one partition. A restarted router repeats
- * the calls since its last saved position, so a real one must ignore a call whose event it has
- * already seen.
+ * the calls since its last saved position, so the venue must ignore an event that it has seen.
  */
 public interface Exchange {
-  /**
-   * A trade of the order ({@code orderDay}, {@code account}, {@code orderId}).
-   *
-   * @param id the exchange's ID of the trade, which is unique within the account and {@code
-   *     tradingDay}. A repeated execution has the same values.
-   */
-  record Execution(
-      String id,
-      int tradingDay,
-      long account,
-      String orderId,
-      int orderDay,
-      long quantity,
-      long price) {}
+  /** Sends {@code order}, as far as {@code state} says that it is still open. */
+  void sendOrder(FeedEvent order, OrderState state);
 
-  /** Sends the {@code openQuantity} of {@code order} that has not been filled yet. */
-  void sendOrder(FeedEvent order, long openQuantity);
-
-  /** Cancels the order that {@code cancel} names. */
+  /** The event may name its order by the ID of a replace, as may that of {@link #replaceOrder}. */
   void cancelOrder(FeedEvent cancel);
 
-  /** Cancels all orders of the account of {@code massCancel}. */
-  void cancelAccountOrders(FeedEvent massCancel);
+  void replaceOrder(FeedEvent replace);
 
-  /** Cancels the orders for which {@link FeedEvent#expiresOrder} is true. */
-  void cancelExpiredOrders(FeedEvent endOfDay);
+  /** Cancels the orders that a mass cancel, a kill switch or an end of day covers. */
+  void cancelOrders(FeedEvent event);
 
-  /**
-   * Returns the trades since the last call. A restarted router must get those of its predecessor's
-   * last call again, with its first call or when it repeats their orders.
-   */
-  List<Execution> pollExecutions();
+  /** Receives an event with a reference price. A real exchange has prices of its own. */
+  default void updatePrice(FeedEvent event) {}
+
+  /** Returns the unacknowledged reports, oldest first. They must survive the router's restart. */
+  List<VenueReport> fetchReports() throws IOException;
+
+  /** Called once the cluster has decided the reports of the last {@link #fetchReports}. */
+  void acknowledgeReports();
 }

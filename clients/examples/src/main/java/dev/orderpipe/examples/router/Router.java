@@ -1,11 +1,11 @@
 package dev.orderpipe.examples.router;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.OrderState;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
-import dev.orderpipe.examples.router.Exchange.Execution;
-import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.subscriber.EventType;
 import dev.orderpipe.subscriber.FeedAccess;
@@ -22,15 +22,17 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Follows one partition's feed, passes open orders to an exchange, and reports their fills. */
+/** Follows one partition's feed, passes open orders to an exchange, and reports what that does with them. */
 public final class Router {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   private final FeedSubscriber feed;
   private final GatewayClient client;
   private final Exchange exchange;
+ private boolean hasWarnedOfConfirmation;
 
   public Router(FeedSubscriber feed, GatewayClient client, Exchange exchange) {
     this.feed = feed;
@@ -54,58 +56,63 @@ public final class Router {
         GatewayClient client = GatewayClient.connect(directory, Integer.parseInt(args[1]))) {
       FeedPosition position = feed.getPosition();
       int partition = position.partition();
-      Exchange exchange = new DemoExchange(() -> client.getTradingDay(partition), System.out);
+      Exchange exchange = new DemoExchange(Path.of(args[3] + ".exchange"), () -> client.getTradingDay(partition), System.out);
       Router router = new Router(feed, client, exchange);
       while (true) {
         router.routeEvents();
         if (!feed.getPosition().equals(position)) {
           position = feed.getPosition();
-          savePosition(position, positionFile);
+          replaceFile(positionFile, (position + "\n").getBytes(UTF_8));
         }
       }
     }
   }
 
-  /** Handles the next events. On return their fills are decided, so the position may be saved. */
+  /** Handles the next events. On return their reports are decided, so the position may be saved. */
   public void routeEvents() throws IOException, InterruptedException {
     List<FeedEvent> events = new ArrayList<>();
     feed.poll(events::add);
     // A retry carries the original's outcome, but must not reach the exchange a second time.
     events.removeIf(event -> !event.isEffective());
-    Map<Long, Long> openQuantities = queryOpenQuantities(events);
-    events.forEach(event -> routeEvent(event, openQuantities));
-    reportFills(exchange.pollExecutions());
+    Map<Long, OrderState> openOrders = queryOpenOrders(events);
+    events.forEach(event -> routeEvent(event, openOrders));
+    submitReports(exchange.fetchReports());
+    exchange.acknowledgeReports();
   }
 
-  private void reportFills(List<Execution> executions) throws InterruptedException {
-    List<Result> results =
-        submitUntilAnswered(executions.stream().map(Router::createFill).toList());
-    for (int i = 0; i < results.size(); i++) {
-      if (results.get(i).getOutcome() != Outcome.ACCEPTED) {
-        // No retry changes this result, and the other accounts' orders must still be routed.
-        System.err.println("reconcile the fill " + executions.get(i) + ": " + results.get(i));
+  /**
+   * An order's report waits for the decision of its previous one. Otherwise a resent fill could
+   * follow the cancel that ended its order, and be late.
+   */
+  private void submitReports(List<VenueReport> reports) throws InterruptedException {
+    Map<Long, Integer> countsByOrder = new HashMap<>();
+    Map<Integer, List<VenueReport>> rounds = new TreeMap<>();
+    for (VenueReport report : reports) {
+      int round = countsByOrder.merge(report.orderSequence(), 1, Integer::sum);
+      rounds.computeIfAbsent(round, _ -> new ArrayList<>()).add(report);
+    }
+    for (List<VenueReport> round : rounds.values()) {
+      List<Result> results = submitUntilAnswered(round.stream().map(VenueReport::createRequest).toList());
+      for (int i = 0; i < results.size(); i++) {
+        checkResult(round.get(i), results.get(i));
       }
     }
   }
 
-  private static Request createFill(Execution execution) {
-    return new Request()
-        .setFill(
-            execution.account(),
-            execution.id(),
-            execution.orderId(),
-            execution.quantity(),
-            execution.price(),
-            execution.orderDay())
-        .setTradingDay(execution.tradingDay());
+  /** No retry changes a result, and the other accounts' orders must still be routed. */
+  private static void checkResult(VenueReport report, Result result) {
+    // An order that has ended needs no answer to its cancel or replace.
+    if (result.getReason() != Reason.OK && result.getReason() != Reason.UNKNOWN_ORDER) {
+      System.err.println("reconcile " + report + ": " + result);
+    }
   }
 
   /**
-   * Returns the open quantity of each order that is still open, by its sequence number. An event
-   * can be old, and its order cancelled, filled or expired further on in the feed.
+   * Returns the state of each order that is still open, by its sequence number. An event can be
+   * old, and its order cancelled, filled or expired further on in the feed.
    */
-  private Map<Long, Long> queryOpenQuantities(List<FeedEvent> events) throws InterruptedException {
-    Map<Long, Long> openQuantities = new HashMap<>();
+  private Map<Long, OrderState> queryOpenOrders(List<FeedEvent> events) throws InterruptedException {
+    Map<Long, OrderState> openOrders = new HashMap<>();
     List<Request> queries =
         events.stream()
             .filter(event -> event.getType() == EventType.ORDER)
@@ -113,11 +120,11 @@ public final class Router {
             .toList();
     for (Result result : submitUntilAnswered(queries)) {
       OrderState order = result.getOrderState();
-      if (order != null && order.openQuantity() > 0) {
-        openQuantities.put(order.sequence(), order.openQuantity());
+      if (order != null && order.decimalOpenQuantity().signum() > 0) {
+        openOrders.put(order.sequence(), order);
       }
     }
-    return openQuantities;
+    return openOrders;
   }
 
   private static Request createQuery(FeedEvent order) {
@@ -148,19 +155,32 @@ public final class Router {
     return result;
   }
 
-  private void routeEvent(FeedEvent event, Map<Long, Long> openQuantities) {
+  private void routeEvent(FeedEvent event, Map<Long, OrderState> openOrders) {
     switch (event.getType()) {
       case ORDER -> {
-        Long openQuantity = openQuantities.get(event.getSequence());
-        if (openQuantity != null) {
-          exchange.sendOrder(event, openQuantity);
+        OrderState state = openOrders.get(event.getSequence());
+        if (state != null) {
+          exchange.sendOrder(event, state);
         }
       }
-      case CANCEL -> exchange.cancelOrder(event);
-      case MASS_CANCEL -> exchange.cancelAccountOrders(event);
-      case END_OF_DAY -> exchange.cancelExpiredOrders(event);
+      case CANCEL -> exchange.cancelOrder(checkPending(event));
+      case REPLACE -> exchange.replaceOrder(checkPending(event));
+      case MASS_CANCEL, KILL_SWITCH, END_OF_DAY -> exchange.cancelOrders(event);
+      case REFERENCE_PRICE, INSTRUMENT -> {
+        if (event.getDecimalPrice().signum() > 0) {
+          exchange.updatePrice(event);
+        }
+      }
       default -> {}
     }
+  }
+
+  private FeedEvent checkPending(FeedEvent change) {
+    if (change.getReason() != Reason.PENDING && !hasWarnedOfConfirmation) {
+      hasWarnedOfConfirmation = true;
+      System.err.println("warning: " + change + " took effect before the exchange's answer, so a fill can be uncovered; run 'orderpipe venue-confirmation DIR enable'");
+    }
+    return change;
   }
 
   private static boolean isTemporaryFailure(Result result) {
@@ -170,11 +190,9 @@ public final class Router {
     };
   }
 
-  private static void savePosition(FeedPosition position, Path file) throws IOException {
+  static void replaceFile(Path file, byte[] content) throws IOException {
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    Files.writeString(
-        temporaryFile,
-        position + "\n",
+    Files.write(temporaryFile, content,
         StandardOpenOption.CREATE,
         StandardOpenOption.TRUNCATE_EXISTING,
         StandardOpenOption.SYNC);

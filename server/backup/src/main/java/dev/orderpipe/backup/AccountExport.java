@@ -4,13 +4,8 @@ import dev.orderpipe.audit.Exports;
 import dev.orderpipe.audit.OfflineStage;
 import dev.orderpipe.control.state.RestorePoint;
 import dev.orderpipe.io.system.disk.FileDisk;
-import dev.orderpipe.protocol.Money;
-import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.record.AccountStatus;
-import dev.orderpipe.protocol.record.AccountType;
 import dev.orderpipe.replica.snapshot.SnapshotStore;
-import dev.orderpipe.stages.risk.AccountVisitor;
 import dev.orderpipe.stages.risk.RiskStateMachine;
 import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.supervisor.Cluster;
@@ -20,10 +15,9 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.apache.commons.csv.CSVPrinter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Exports all accounts of a running cluster. It reads the risk stage's snapshot at a stable
@@ -34,30 +28,28 @@ public final class AccountExport {
   public record Summary(int partition, long sequence, long accountCount) {}
 
   private final Cluster cluster;
-  private final CSVPrinter output;
+  private final CSVPrinter accountOutput;
+  private final @Nullable CSVPrinter positionOutput;
 
-  private AccountExport(Cluster cluster, CSVPrinter output) {
+  private AccountExport(Cluster cluster, CSVPrinter accountOutput, @Nullable CSVPrinter positionOutput) {
     this.cluster = cluster;
-    this.output = output;
+    this.accountOutput = accountOutput;
+    this.positionOutput = positionOutput;
   }
 
-  /** Includes every decision that precedes the call. {@code file} is opened only on success. */
-  public static List<Summary> writeAccounts(Cluster cluster, Path file) throws IOException {
+  /** Includes every decision that precedes the call. The files are opened only on success. */
+  public static List<Summary> writeAccounts(Cluster cluster, Path file, @Nullable Path positionFile) throws IOException {
     List<Long> requiredSequences = LivePartition.fetchRequiredSequences(cluster);
     List<Summary> summaries = new ArrayList<>();
     Path workDirectory = Files.createTempDirectory("orderpipe-accounts-");
     try {
       Path rows = workDirectory.resolve("accounts.csv");
-      try (CSVPrinter printer = Exports.CSV_FORMAT.print(Files.newBufferedWriter(rows))) {
-        printer.printRecord(
-            "account",
-            "balance",
-            "exposure",
-            "open_orders",
-            "filled_exposure",
-            "partition",
-            "sequence");
-        AccountExport export = new AccountExport(cluster, printer);
+      Path positionRows = workDirectory.resolve("positions.csv");
+      try (CSVPrinter accounts = Exports.CSV_FORMAT.print(Files.newBufferedWriter(rows));
+          CSVPrinter positions = Exports.CSV_FORMAT.print(Files.newBufferedWriter(positionRows))) {
+        accounts.printRecord(AccountRows.ACCOUNT_HEADER);
+        positions.printRecord(AccountRows.POSITION_HEADER);
+        AccountExport export = new AccountExport(cluster, accounts, positionFile == null ? null : positions);
         for (int partition = 0; partition < requiredSequences.size(); partition++) {
           Path snapshot = workDirectory.resolve("snapshot");
           summaries.add(
@@ -65,8 +57,9 @@ public final class AccountExport {
           FileTrees.deleteTree(snapshot);
         }
       }
-      try (OutputStream target = Exports.openOutput(file)) {
-        Files.copy(rows, target);
+      copyRows(rows, file);
+      if (positionFile != null) {
+        copyRows(positionRows, positionFile);
       }
       return summaries;
     } finally {
@@ -86,53 +79,19 @@ public final class AccountExport {
                 source.fetchSnapshot(Role.RISK, newest, snapshots);
                 return newest;
               });
-      AccountStates states = new AccountStates();
+      AccountRows rows = new AccountRows(partition, point.getSequence(), accountOutput, positionOutput);
       try (OfflineStage risk =
           new OfflineStage(Role.RISK, disk, StorageSettings.createDefault(0))) {
         risk.loadCheckpoint(OfflineStage.getCheckpointId(point.getCheckpoint(), Role.RISK));
-        ((RiskStateMachine) risk.getMachine()).forEachAccount(states);
+        ((RiskStateMachine) risk.getMachine()).forEachAccount(rows);
       }
-      return new Summary(partition, point.getSequence(), writeRows(partition, point, states));
+      return new Summary(partition, point.getSequence(), rows.writeRows(point.getAccountCount(), cluster.config().getPartitionCount()));
     }
   }
 
-  private long writeRows(int partition, RestorePoint point, AccountStates states)
-      throws IOException {
-    long rowCount = 0;
-    for (long account = 1; account <= point.getAccountCount(); account++) {
-      if (Partitions.getPartition(account, cluster.config().getPartitionCount()) == partition) {
-        State state = states.byAccount.getOrDefault(account, State.UNUSED);
-        output.printRecord(
-            account,
-            Money.format(state.balance()),
-            Money.format(state.exposure()),
-            state.openOrderCount(),
-            Money.format(state.filledExposure()),
-            partition,
-            point.getSequence());
-        rowCount++;
-      }
-    }
-    return rowCount;
-  }
-
-  private record State(long balance, long exposure, long filledExposure, long openOrderCount) {
-    static final State UNUSED = new State(0, 0, 0, 0);
-  }
-
-  private static final class AccountStates implements AccountVisitor {
-    final Map<Long, State> byAccount = new HashMap<>();
-
-    @Override
-    public void visitAccount(
-        long account,
-        AccountType type,
-        AccountStatus status,
-        long balance,
-        long exposure,
-        long filledExposure,
-        long openOrderCount) {
-      byAccount.put(account, new State(balance, exposure, filledExposure, openOrderCount));
+  private static void copyRows(Path rows, Path file) throws IOException {
+    try (OutputStream target = Exports.openOutput(file)) {
+      Files.copy(rows, target);
     }
   }
 }

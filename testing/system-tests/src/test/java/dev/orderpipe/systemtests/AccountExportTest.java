@@ -56,7 +56,7 @@ class AccountExportTest {
 
       assertThat(load.getHandle().isAlive()).isTrue();
       List<String> lines = Files.readAllLines(file);
-      long sequence = Long.parseLong(lines.get(1).replaceFirst(".*,", ""));
+      long sequence = Long.parseLong(lines.get(1).split(",", -1)[6]);
       assertThat(sequence).isGreaterThanOrEqualTo(feed.getPosition().sequence());
       applyEventsThrough(feed, sequence, sequence);
       assertThat(lines).isEqualTo(formatExpectedLines(sequence));
@@ -109,12 +109,12 @@ class AccountExportTest {
 
   private List<String> formatExpectedLines(long sequence) {
     List<String> lines = new ArrayList<>();
-    lines.add("account,balance,exposure,open_orders,filled_exposure,partition,sequence");
+    lines.add("account,balance,exposure,open_orders,filled_exposure,partition,sequence,account_type,account_status");
     for (int account = 1; account <= ACCOUNT_COUNT; account++) {
       Collection<Long> values = openValues.get(account).values();
       long exposure = values.stream().mapToLong(Long::longValue).sum();
       lines.add(
-          "%s,%s,%s,%s,0.0000,0,%s"
+          "%s,%s,%s,%s,0.0000,0,%s,credit,active"
               .formatted(
                   account,
                   Money.format(balances[account]),

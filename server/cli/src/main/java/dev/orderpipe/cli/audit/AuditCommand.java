@@ -6,6 +6,7 @@ import dev.orderpipe.audit.AuditRange;
 import dev.orderpipe.audit.ExportFormat;
 import dev.orderpipe.audit.Exports;
 import dev.orderpipe.audit.RowWriter;
+import dev.orderpipe.cli.support.AccountConverter;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.supervisor.Cluster;
@@ -34,8 +35,7 @@ public final class AuditCommand implements Callable<Integer> {
 
   @Option(
       names = "--account",
-      paramLabel = "NUMBER",
-      description = "Export only this account's rows.")
+      paramLabel = "ACCOUNT", converter = AccountConverter.class, description = "Export only this account's rows.")
   private @Nullable Long account;
 
   @Option(

@@ -1,6 +1,8 @@
 package dev.orderpipe.gateway;
 
 import dev.orderpipe.client.ClusterAccess;
+import dev.orderpipe.client.DataLoss;
+import dev.orderpipe.client.Gateway;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.client.SessionRefusedException;
 import dev.orderpipe.gateway.auth.ClientRegistry;
@@ -40,6 +42,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,6 +65,9 @@ public final class GatewayServer implements Closeable {
 
   private static final Logger LOG = LoggerFactory.getLogger(GatewayServer.class);
   private static final Duration CLUSTER_TIMEOUT = Duration.ofSeconds(60);
+  /** How long a stopping gateway serves on, until the audit has the orders that it rejected. */
+  private static final Duration AUDIT_DRAIN_TIMEOUT = Duration.ofSeconds(10);
+
   private static final Duration TLS_RELOAD_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_IO_THREADS = 8;
 
@@ -95,11 +101,17 @@ public final class GatewayServer implements Closeable {
   private final ExecutorService diskExecutor =
       Executors.newSingleThreadExecutor(createThreadFactory("authenticate"));
 
-  private volatile boolean isStopRequested;
+  private @Nullable Consumer<DataLoss> dataLossHandler;
+ private volatile boolean isStopRequested;
 
   public GatewayServer() throws IOException {
     resources.push(environment::close);
     resources.push(diskExecutor::shutdown);
+  }
+
+  /** See {@link Gateway#setDataLossHandler}. Call it before {@link #serveClients}. */
+  public void setDataLossHandler(Consumer<DataLoss> handler) {
+    dataLossHandler = handler;
   }
 
   /**
@@ -118,8 +130,10 @@ public final class GatewayServer implements Closeable {
     ServerSocketChannel metricsListener = openListener(frontEnds.metrics);
     Dispatcher dispatcher = new Dispatcher(environment, access, settings);
     resources.push(dispatcher::close);
-    awaitCluster(dispatcher);
-    agents.add(dispatcher);
+    if (dataLossHandler != null) {
+      dispatcher.setDataLossHandler(dataLossHandler);
+    }
+    awaitCluster(dispatcher); agents.add(dispatcher);
     ClientReloader clients = startReloading(frontEnds);
     addMetrics(dispatcher);
     if (httpListener != null || metricsListener != null) {
@@ -146,6 +160,10 @@ public final class GatewayServer implements Closeable {
     while (dispatcher.findStopCause() == null && !isStopRequested) {
       environment.runCycle(cycle);
       ioThreads.forEach(IoThread::checkRunning);
+    }
+    long deadlineNs = clock.getMonotonicNs() + AUDIT_DRAIN_TIMEOUT.toNanos();
+    while (dispatcher.hasPendingRejections() && dispatcher.findRefusalReason() == null && clock.getMonotonicNs() < deadlineNs) {
+      environment.runCycle(cycle);
     }
     return dispatcher.findStopCause();
   }
@@ -260,6 +278,7 @@ public final class GatewayServer implements Closeable {
         "available",
         "1 while every partition accepts this gateway's orders.",
         () -> dispatcher.findRefusalReason() == null ? 1 : 0);
+    metrics.addMetric("omitted_audit_rows_total", "Orders that the gateway rejected, of which the audit has only the number.", dispatcher::getOmittedRejectionCount);
     metrics.addMetric("connections", "Open FIX and HTTP connections.", limit::getCount);
     metrics.addMetric("max_connections", "The limit on connections.", limit::getMaxCount);
     metrics.addMetric(

@@ -13,6 +13,15 @@ public final class LibraryInternals {
     result.setOrderState(order);
   }
 
+  public static void setChangedOrder(Result result, OrderState order) {
+    result.setFillTotals(order.packedFilledQuantity(), order.packedFilledValue());
+    result.setOrderVersion(order.packedOpenQuantity(), order.packedPrice(), order.isNamedByReplace());
+  }
+
+  public static void setPositions(Result result, Page<Position> positions) {
+    result.setPositions(positions);
+  }
+
   public static int getTradingDay(Request request) {
     return request.getTradingDay();
   }

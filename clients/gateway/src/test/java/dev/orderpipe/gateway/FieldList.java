@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.orderpipe.client.LibraryInternals;
 import dev.orderpipe.client.Request;
 import java.math.BigDecimal;
+import java.time.DateTimeException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -23,7 +24,7 @@ public record FieldList(List<Field> fields) {
   public static Optional<String> encodeRecord(Supplier<Request> reader) {
     try {
       return Optional.of(new String(LibraryInternals.copyRecord(reader.get()), ISO_8859_1));
-    } catch (IllegalArgumentException | ArithmeticException _) {
+    } catch (IllegalArgumentException | ArithmeticException | DateTimeException _) {
       return Optional.empty();
     }
   }
@@ -63,7 +64,7 @@ public record FieldList(List<Field> fields) {
     return account;
   }
 
-  private BigDecimal getDecimal(String name) {
+  public BigDecimal getDecimal(String name) {
     BigDecimal number = new BigDecimal(getText(name));
     checkCondition(Math.abs((long) number.scale()) <= MAX_SCALE, "a smaller exponent");
     return number;

@@ -49,11 +49,11 @@ abstract class GatewayApiCases extends GatewayCases {
 
   @ParameterizedTest
   @CsvSource({
-    "40, 1, unsupported OrdType(40) 1",
-    "59, 3, unsupported TimeInForce(59) 3",
-    "54, 5, unsupported Side(54) 5",
-    "38, 1.5, OrderQty(38) must be an integer",
-    "44, 1.00001, more than 4 decimals",
+    "40, 3, unsupported OrdType(40) 3",
+    "59, 4, unsupported TimeInForce(59) 4",
+    "54, 6, unsupported Side(54) 6",
+    "38, 1.0000005, OrderQty(38): 1.0000005 has more than 6 decimals",
+    "44, 1.0000001, more than 6 decimals",
     "55, ABCDEFGHIJKLMNOPQRSTUVWXY, symbol must be",
     "167, OPT, unsupported SecurityType(167) OPT",
     "231, 100, unsupported ContractMultiplier(231) 100",
@@ -79,7 +79,7 @@ abstract class GatewayApiCases extends GatewayCases {
 
   @Test
   void fixRejectsAnUnsupportedMessageType() throws Exception {
-    Message request = new quickfix.fix44.OrderCancelReplaceRequest();
+    Message request = new quickfix.fix44.NewOrderList();
     assertFields(trader.requestReport(request), "35=j", "380=3");
   }
 

@@ -1,5 +1,6 @@
 package dev.orderpipe.gateway.auth;
 
+import dev.orderpipe.protocol.AccountIds;
 import java.util.Set;
 
 /** What an authenticated client may do. */
@@ -11,7 +12,7 @@ public record Permissions(AccountSet accounts, Set<Privilege> privileges) {
   /** Returns {@code account} if the client may use it. */
   public long checkAccount(long account) {
     if (!accounts.contains(account)) {
-      throw new PermissionException("this client may not use account " + account);
+      throw new PermissionException("this client may not use account " + AccountIds.format(account));
     }
     return account;
   }
@@ -28,7 +29,7 @@ public record Permissions(AccountSet accounts, Set<Privilege> privileges) {
 
   public void checkPrivilege(Privilege privilege) {
     if (!privileges.contains(privilege)) {
-      throw new PermissionException("this client may not submit " + privilege);
+      throw new PermissionException("this client may not submit " + privilege.toString().replace('_', ' '));
     }
   }
 }

@@ -7,7 +7,14 @@ public enum Privilege {
   DEPOSITS,
   WITHDRAWALS,
   FILLS,
-  SETTLEMENTS;
+  SETTLEMENTS,
+  /** Busts, and a venue's cancels, replaces and rejections. */
+  VENUE_EVENTS,
+  /** Opening an account, and setting its status. */
+  ACCOUNT_CHANGES,
+  /** Setting a balance or a position. */
+  LOADS,
+  REFERENCE_PRICES;
 
   /** Returns the name of the flag in a client's file. */
   String getFieldName() {

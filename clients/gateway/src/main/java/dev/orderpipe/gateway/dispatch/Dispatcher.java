@@ -1,7 +1,9 @@
 package dev.orderpipe.gateway.dispatch;
 
 import dev.orderpipe.client.ClusterAccess;
+import dev.orderpipe.client.DataLoss;
 import dev.orderpipe.client.Gateway;
+import dev.orderpipe.client.GatewayRejection;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
@@ -41,6 +43,7 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
   private final Gateway gateway;
   private final long clusterId;
   private final EventLog log;
+ private final RejectionRecorder rejections;
   private int pendingCallCount;
   private volatile @Nullable Reason refusalReason = Reason.UNAVAILABLE;
   private volatile boolean isClosed;
@@ -51,11 +54,17 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
     log = new EventLog(environment.getClock(), "HTTP requests were refused");
     clusterId = access.config().clusterId();
     gateway = new Gateway(environment, access, settings, this::onResult);
+ rejections = new RejectionRecorder(this::submitRequest, environment.getClock());
   }
 
   /** See {@link Gateway#finishConnect}. */
   public boolean finishConnect() throws ConnectException {
     return gateway.finishConnect();
+  }
+
+  /** See {@link Gateway#setDataLossHandler}. */
+  public void setDataLossHandler(Consumer<DataLoss> handler) {
+    gateway.setDataLossHandler(handler);
   }
 
   /** Returns why the session has ended for good, or null while it lasts. */
@@ -88,6 +97,22 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
     if (isClosed) {
       refuseCalls();
     }
+  }
+
+  @Override
+  public void recordRejection(GatewayRejection rejection) {
+    rejections.addRejection(rejection);
+    environment.wakeUp();
+  }
+
+  /** Returns the number of rejected orders that the audit has only counted. */
+  public long getOmittedRejectionCount() {
+    return rejections.getOmittedTotal();
+  }
+
+  /** Returns whether some rejected order has not reached the audit yet. */
+  public boolean hasPendingRejections() {
+    return rejections.hasPendingRows();
   }
 
   @Override
@@ -137,7 +162,8 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
     for (Call call = calls.poll(); call != null; call = calls.poll()) {
       startCall(call);
     }
-    int workCount = gateway.doWork(nowNs);
+    rejections.submitRows(nowNs);
+ int workCount = gateway.doWork(nowNs);
     Reason reason = gateway.findRefusalReason();
     if (reason != refusalReason) {
       refusalReason = reason;
@@ -147,7 +173,7 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
 
   @Override
   public long getNextDeadlineNs() {
-    return gateway.getNextDeadlineNs();
+    return Math.min(gateway.getNextDeadlineNs(), rejections.getNextDeadlineNs());
   }
 
   /** Reports every pending request as unknown or refused. */

@@ -1,8 +1,10 @@
 package dev.orderpipe.gateway.dispatch;
 
+import dev.orderpipe.client.GatewayRejection;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.client.TradingCalendar;
+import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +16,16 @@ public interface Pipeline {
     void onResult(Result result);
   }
 
+  /** Returns whether a request with the result {@code reason} may have a row in the audit. */
+  static boolean mayBeLogged(Reason reason) {
+    return reason.outcome() != Outcome.REFUSED || reason.isFromCluster();
+  }
+
   /** Returns null if {@code listener} will get a result, and otherwise the reason of a refusal. */
   @Nullable Reason submitRequest(Request request, Listener listener);
+
+  /** See {@link RejectionRecorder}. */
+  void recordRejection(GatewayRejection rejection);
 
   /** Returns whether {@code partition} accepts at least cancels. */
   boolean isAvailable(int partition);

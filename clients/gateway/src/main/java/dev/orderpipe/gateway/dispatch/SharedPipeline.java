@@ -1,5 +1,6 @@
 package dev.orderpipe.gateway.dispatch;
 
+import dev.orderpipe.client.GatewayRejection;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.protocol.Reason;
 import java.util.function.Consumer;
@@ -14,6 +15,11 @@ public interface SharedPipeline {
 
   /** Must follow {@link #submitCall}, but one call suffices for many. */
   default void flushCalls() {}
+
+  /** See {@link RejectionRecorder}. */
+  void recordRejection(GatewayRejection rejection);
+
+  int getPartitionCount();
 
   /** Returns the latest known trading day of {@code account}, or 0. */
   int getTradingDay(long account);

@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -28,8 +27,9 @@ import java.util.regex.Pattern;
 public final class ApiHandler {
   private static final String DESCRIPTION_PATH = "/openapi.yaml";
   private static final String HEALTH_PATH = "/health";
-  private static final Pattern QUERY_PATH =
-      Pattern.compile("/v1/accounts/([^/]+)(?:/(requests|orders)/(.+))?");
+  private static final String REFERENCE_PRICES_PATH = "/v1/reference-prices";
+ private static final Pattern QUERY_PATH =
+      Pattern.compile("/v1/accounts/([^/]+)(?:/(requests|orders)/(.+)|/(orders|positions))?|/v1/instruments/(.+)");
 
   private final ClientReloader clients;
   private final Executor diskExecutor;
@@ -101,8 +101,7 @@ public final class ApiHandler {
   private void startOperation(ApiRequest request, Login login, Responder responder) {
     responder.setLogin(login);
     Operation operation = routeOperation(request, new Operations(pipeline, login.client()));
-    pipeline.submitCall(
-        operation.request(),
+    operation.calls().submitCalls(pipeline,
         answer ->
             responder.execute(
                 () ->
@@ -131,13 +130,13 @@ public final class ApiHandler {
   }
 
   private static Operation routeOperation(ApiRequest request, Operations operations) {
-    Optional<Submission> submission = Submission.findByPath(request.uri().getPath());
-    if (submission.isEmpty()) {
+    String path = request.uri().getPath();
+    Submission submission = Submission.findByPath(path);
+    if (submission == null && !path.equals(REFERENCE_PRICES_PATH)) {
       return routeQuery(request, operations);
     }
     request.checkMethod("POST");
-    request.checkNoParameters("put every field into the body");
-    return operations.submitRequest(submission.get(), request.getJsonBody());
+    return submission == null ? operations.setReferencePrices(request) : operations.submitRequest(submission, request);
   }
 
   private static Operation routeQuery(ApiRequest request, Operations operations) {
@@ -147,6 +146,13 @@ public final class ApiHandler {
           HTTP_NOT_FOUND, "unknown path " + request.uri().getPath() + "; see " + DESCRIPTION_PATH);
     }
     request.checkMethod("GET");
+    if (path.group(5) != null) {
+      request.checkNoParameters("an instrument has only its current state");
+      return operations.getInstrument(path.group(5));
+    }
+    if (path.group(4) != null) {
+      return path.group(4).equals("orders") ? operations.listOpenOrders(path.group(1), request.parseCursor()) : operations.listPositions(path.group(1), request.parseCursor());
+    }
     if (path.group(2) == null) {
       request.checkNoParameters("an account has only its current state");
       return operations.getAccount(path.group(1));

@@ -6,7 +6,6 @@ import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNSUPPORTED_TYPE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.orderpipe.client.Request;
 import dev.orderpipe.gateway.input.FieldParser;
 import dev.orderpipe.gateway.net.Endpoint;
 import java.net.URI;
@@ -19,7 +18,7 @@ record ApiRequest(String method, URI uri, String authorization, String contentTy
   record Credentials(String name, String password) {}
 
   private static final String BASIC_SCHEME = "Basic ";
-  private static final String DAY_PARAMETER = Submission.TRADING_DAY + "=";
+  
 
   /** HEAD is permitted wherever GET is. */
   void checkMethod(String expected) {
@@ -69,16 +68,26 @@ record ApiRequest(String method, URI uri, String authorization, String contentTy
 
   /** Parses the only parameter of a search. */
   int parseTradingDay() {
-    if (!hasParameters()) {
-      return Request.UNDATED;
+    return FieldParser.parseTradingDay(Submission.TRADING_DAY, getOnlyParameter(Submission.TRADING_DAY));
+  }
+
+  /** Parses the only parameter of a list. */
+  long parseCursor() {
+    String text = getOnlyParameter("cursor");
+    try {
+      return Long.parseUnsignedLong(text);
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException("cursor must be a next_cursor, but is '" + text + "'", e);
     }
-    String query = uri.getQuery();
-    if (!query.startsWith(DAY_PARAMETER) || query.contains("&")) {
-      throw new IllegalArgumentException(
-          "the query must be " + DAY_PARAMETER + "N, but is '" + query + "'");
+  }
+
+  /** Returns "0" for an absent parameter. */
+  private String getOnlyParameter(String name) {
+    String query = hasParameters() ? uri.getQuery() : name + "=0";
+    if (!query.startsWith(name + "=") || query.contains("&")) {
+      throw new IllegalArgumentException("the query must be " + name + "=N, but is '" + query + "'");
     }
-    return FieldParser.parseTradingDay(
-        Submission.TRADING_DAY, query.substring(DAY_PARAMETER.length()));
+    return query.substring(name.length() + 1);
   }
 
   private boolean hasParameters() {

@@ -2,6 +2,7 @@ package dev.orderpipe.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.orderpipe.client.GatewayRejection;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.gateway.auth.AccountSet;
@@ -81,6 +82,16 @@ public final class HttpWarmUp implements SharedPipeline {
     listener.accept(
         Answer.fromResult(
             Result.create(Reason.OK, 0, TRADING_DAY, sequence, /* duplicate= */ false)));
+  }
+
+  @Override
+  public void recordRejection(GatewayRejection rejection) {
+    throw new IllegalStateException("a warm-up order was rejected: " + rejection.cause());
+  }
+
+  @Override
+  public int getPartitionCount() {
+    return 1;
   }
 
   @Override

@@ -7,13 +7,10 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.orderpipe.client.OrderState;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.gateway.dispatch.Answer;
-import dev.orderpipe.protocol.Money;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
-import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 record Response(int status, String contentType, String body, Map<String, String> headers) {
   static final String JSON = "application/json";
 
-  private Response(int status, ObjectNode body) {
+  Response(int status, ObjectNode body) {
     this(status, JSON, body + "\n", Map.of());
   }
 
@@ -36,38 +33,6 @@ record Response(int status, String contentType, String body, Map<String, String>
       case Answer.Undecided(Reason reason) ->
           new Response(selectUndecidedStatus(reason), describeReason(reason));
     };
-  }
-
-  static Response fromAccountState(long account, Result state, int currentDay) {
-    return new Response(
-        HTTP_OK,
-        createObject()
-            .put("account", account)
-            .put("balance", Money.format(state.getBalance()))
-            .put("exposure", Money.format(state.getExposure()))
-            .put("filled_exposure", Money.format(state.getFilledExposure()))
-            .put("open_orders", state.getOpenOrderCount())
-            .put("trading_day", currentDay));
-  }
-
-  static Response fromOrderState(OrderState order) {
-    ObjectNode body =
-        createObject()
-            .put("status", order.status().name().toLowerCase(Locale.ROOT))
-            .put("reason", order.decision().toString())
-            .put("sequence", order.sequence())
-            .put("trading_day", order.orderDay());
-    if (order.hasFillTotals()) {
-      body.put("filled_quantity", order.filledQuantity())
-          .put("filled_value", Money.format(order.filledValue()));
-    }
-    if (order.side() != null) {
-      body.put("symbol", order.symbol())
-          .put("side", order.side().name().toLowerCase(Locale.ROOT))
-          .put("price", Money.format(order.price()))
-          .put("open_quantity", order.openQuantity());
-    }
-    return new Response(HTTP_OK, body);
   }
 
   /** A low disk is status 200, because a load balancer must keep forwarding cancels. */

@@ -6,13 +6,13 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.orderpipe.protocol.Quantities;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
-/** A flat JSON object. Every error is an {@link IllegalArgumentException} naming the field. */
+/** A JSON object. Every error is an {@link IllegalArgumentException} naming the field. */
 public final class JsonFields {
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
@@ -34,6 +34,10 @@ public final class JsonFields {
 
   /** Rejects other names than {@code validNames}, so that a misspelled field is not ignored. */
   public static JsonFields parse(byte[] json, List<String> validNames) {
+    return parse(json).checkNames(validNames);
+  }
+
+  public static JsonFields parse(byte[] json) {
     JsonNode object;
     try {
       object = MAPPER.readTree(json);
@@ -48,6 +52,10 @@ public final class JsonFields {
       throw new IllegalArgumentException("expected a JSON object");
     }
 
+    return new JsonFields(object);
+  }
+
+  public JsonFields checkNames(List<String> validNames) {
     for (Map.Entry<String, JsonNode> field : object.properties()) {
       if (!validNames.contains(field.getKey())) {
         throw new IllegalArgumentException(
@@ -57,7 +65,24 @@ public final class JsonFields {
                 + String.join(", ", validNames));
       }
     }
-    return new JsonFields(object);
+    return this;
+  }
+
+  public List<String> listNames() {
+    return object.properties().stream().map(Map.Entry::getKey).toList();
+  }
+
+  public JsonFields getObject(String name) {
+    return new JsonFields(getField(name, JsonNode::isObject, "an object"));
+  }
+
+  /** Returns any value as text, or an empty text for an absent field. It never throws. */
+  public String formatValue(String name) {
+    JsonNode field = object.path(name);
+    if (field.isFloatingPointNumber() && Math.abs((long) field.decimalValue().scale()) <= MAX_SCALE) {
+      return field.decimalValue().toPlainString();
+    }
+    return field.asText("");
   }
 
   public boolean hasField(String name) {
@@ -77,23 +102,37 @@ public final class JsonFields {
     return hasField(name) ? FieldParser.parseTradingDay(name, getNumberText(name)) : 0;
   }
 
-  public long getPositiveLong(String name) {
-    return FieldParser.parsePositiveLong(name, getNumberText(name));
+  public long getAccount(String name) {
+    String text = getField(name, JsonFields::isNumberOrText, "a number or a string").isTextual() ? getString(name)
+        // As a string, 17.5 and 1E-40 are names.
+        : Long.toString(getPositiveInteger(name));
+    return FieldParser.parseAccount(name, text);
   }
 
   public long getPositiveMoney(String name) {
     return FieldParser.parsePositiveMoney(name, getNumberText(name));
   }
 
-  private String getNumberText(String name) {
-    JsonNode field = getField(name, value -> value.isNumber() || value.isTextual(), "a number");
-    if (field.isFloatingPointNumber()) {
-      BigDecimal number = field.decimalValue();
-      if (number.scale() >= -MAX_SCALE && number.scale() <= MAX_SCALE) {
-        return number.toPlainString();
-      }
+  public <T extends Enum<T>> T getConstant(String name, List<T> choices) {
+    return FieldParser.parseConstant(name, getString(name), choices);
+  }
+
+  /** Returns a JSON number in plain notation, or a string as it is. */
+  public String getNumberText(String name) {
+    getField(name, JsonFields::isNumberOrText, "a number");
+    return formatValue(name);
+  }
+
+  private long getPositiveInteger(String name) {
+    long value = FieldParser.parseOrZero(formatValue(name), Quantities::parse);
+    if (value < 1) {
+      throw new IllegalArgumentException(name + " must be an integer from 1 to " + Long.MAX_VALUE + ", but is " + formatValue(name));
     }
-    return field.asText();
+    return value;
+  }
+
+  private static boolean isNumberOrText(JsonNode value) {
+    return value.isNumber() || value.isTextual();
   }
 
   private JsonNode getField(String name, Predicate<JsonNode> hasType, String typeName) {

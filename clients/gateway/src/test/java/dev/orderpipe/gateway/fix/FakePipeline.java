@@ -3,6 +3,7 @@ package dev.orderpipe.gateway.fix;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.client.GatewayRejection;
 import dev.orderpipe.client.LibraryInternals;
 import dev.orderpipe.client.OrderState;
 import dev.orderpipe.client.Request;
@@ -13,6 +14,8 @@ import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.RecordType;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 
 /** Holds submissions until a test answers them. */
@@ -29,7 +32,8 @@ final class FakePipeline implements Pipeline {
 
   final Queue<Call> calls = new ArrayDeque<>();
 
-  TradingCalendar calendar = TradingCalendar.createUtc(FixFixture.TODAY, FixFixture.TODAY);
+  final List<GatewayRejection> rejections = new ArrayList<>();
+ TradingCalendar calendar = TradingCalendar.createUtc(FixFixture.TODAY, FixFixture.TODAY);
   Reason refusal;
   int partitionCount = 1;
 
@@ -61,6 +65,13 @@ final class FakePipeline implements Pipeline {
         new OrderState(status, 5, FixFixture.TODAY, decision, null, null, 0, 0, filledQuantity, 0));
   }
 
+  /** Accepts the oldest submission, a cancel or a replace, whose reply describes {@code order}. */
+  void acceptChange(Reason reason, OrderState order) {
+    Result result = Result.create(reason, 0, FixFixture.TODAY, 7, false);
+ LibraryInternals.setChangedOrder(result, order);
+    calls.remove().listener.onResult(result);
+  }
+
   void answerStatusQuery(OrderState order) {
     assertThat(calls.element().isStatusQuery()).as("whether it is a status query").isTrue();
     Result result = Result.create(Reason.OK, 0, calls.element().tradingDay, 8, false);
@@ -83,6 +94,11 @@ final class FakePipeline implements Pipeline {
   }
 
   @Override
+  public void recordRejection(GatewayRejection rejection) {
+    rejections.add(rejection);
+  }
+
+  @Override
   public boolean isAvailable(int partition) {
     return partition != unavailablePartition && refusal != Reason.UNAVAILABLE;
   }
@@ -100,7 +116,7 @@ final class FakePipeline implements Pipeline {
   @Override
   public int getPartition(long account) {
 
-    return (int) (account % partitionCount);
+    return Math.floorMod(account, partitionCount);
   }
 
   @Override

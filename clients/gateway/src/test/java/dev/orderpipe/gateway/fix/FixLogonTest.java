@@ -74,7 +74,7 @@ class FixLogonTest {
     fixture.advanceTime(Duration.ofSeconds(2), first, second);
     second.expectLogout("already logged on");
     first.sendMessage('D', 2, ORDER);
-    assertThat(fixture.pipeline.calls.remove().recordText()).endsWith("desk-a");
+    assertThat(fixture.pipeline.calls.remove().recordText()).contains("desk-a");
   }
 
   @Test

@@ -36,7 +36,10 @@ public final class FixRequestFuzzer {
           "F37=20270108-2-B|11=G|41=B|55=X|54=2|60=" + NOW,
           "q1=1|11=D|530=7|60=" + NOW,
           "H1=1|11=E|55=X|54=1",
-          "G1=1|11=F|41=A");
+          "D1=1|11=H|55=X|54=5|38=0.5|40=1|59=1|60=20270108-10:00:00.000001",
+          "G1=1|11=I|41=A|55=X|54=1|38=5|40=2|44=0.60125|60=" + NOW,
+          "G37=20270107-2-B|11=J|41=I|55=X|54=2|38=5|40=2|44=3|60=" + NOW,
+          "E1=1|11=F|41=A");
 
   private static final String EXTRA_FIELDS =
       "1=3|49=desk-b|115=desk-b|43=Y|97=Y|37=20270107-2-B|55=Y|59=3|99=2|231=100|15=USD|58=a|554=a|925=a";
@@ -155,7 +158,7 @@ public final class FixRequestFuzzer {
       FieldList answer = FieldMutator.parseFields(text);
       ExpectedFixRequest rejected = requestsByNumber.get(answer.getLongOrDefault("45", 0));
       answeredIds.add((rejected == null ? answer : rejected.body()).listValues("11"));
-      if (text.contains("|150=0|") || text.contains("|150=4|") || text.contains("|531=7|")) {
+      if (text.contains("|150=0|") || text.contains("|150=4|") || text.contains("|150=5|") || text.contains("|531=7|")) {
         checkAcceptance(answer);
       }
     }

@@ -76,8 +76,8 @@ class FixRequestTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"2-1-B", "2-2-A", "x-1-A", "A"})
-  void rejectsACancelWhoseOrderIdNamesAnotherOrder(String orderId) {
+  @ValueSource(strings = {"2-1-", "2-2-A", "x-1-A", "A", "2/1/A", "20271301-1-A"})
+ void rejectsACancelWhoseOrderIdIsNotOfItsAccount(String orderId) {
     pipeline.refusal = Reason.UNAVAILABLE;
     TestConnection connection = fixture.logOn();
     connection.sendMessage('F', 2, CANCEL + "|37=" + orderId);
@@ -150,7 +150,7 @@ class FixRequestTest {
     TestConnection connection = fixture.logOn();
     connection.sendMessage('D', 2, ORDER + "|7002=x");
     connection.expectMessage("150=A", "58=refused: unavailable");
-    connection.sendMessage('D', 3, ORDER.replace("38=10", "38=1.5"));
+    connection.sendMessage('D', 3, ORDER.replace("38=10", "38=1.0000005"));
     connection.expectMessage("150=8", "39=A");
   }
 

@@ -16,12 +16,13 @@ import dev.orderpipe.protocol.record.Side;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** The key of a FIX request, and the reports that involve two dates. */
 class FixTradingDayTest {
@@ -53,7 +54,7 @@ class FixTradingDayTest {
         new Request()
             .setOrder(1, "A", "IBM", Side.BUY, 10, 25_000)
             .setTradingDay(expectedDay)
-            .setPossibleResend(isResend));
+            .setPossibleResend(isResend).setTransactTimeMicros(parseMicros(time)));
   }
 
   @ParameterizedTest
@@ -80,13 +81,33 @@ class FixTradingDayTest {
     assertSubmitted(
         new Request()
             .setCancel(1, "C", "A", "IBM", Side.BUY)
-            .setOrderDay(expectedOrderDay)
+            .setOrderDay(expectedOrderDay).setTransactTimeMicros(parseMicros(NOW))
             .setTradingDay(TODAY));
   }
 
+  @Test
+  void aPossibleDuplicateStatesItsFilledOriginal() {
+    connection.sendMessage('D', 2, "97=Y|" + ORDER);
+    pipeline.answerCall(TODAY, Reason.POSSIBLE_DUPLICATE, false);
+    pipeline.answerStatusQuery(OrderStatus.REJECTED, Reason.POSSIBLE_DUPLICATE);
+    assertThat(FieldList.encodeRecord(() -> new Request().setOrderStatusQuery(1, "A").setTradingDay(TODAY).setPossibleResend(true)))
+        .contains(pipeline.calls.element().recordText());
+    pipeline.answerStatusQuery(new OrderState(OrderStatus.FILLED, 3, YESTERDAY, Reason.OK, null, null, 0, 0, 10, 250_000));
+    connection.expectMessage("150=8", "39=2", "37=20270107-1-A", "14=10", "103=6", "58=possible_duplicate");
+  }
+
   @ParameterizedTest
-  @EnumSource(names = {"ID_IN_USE", "POSSIBLE_DUPLICATE"})
-  void aRejectionForAnotherDatesOrderStatesThatOrder(Reason reason) {
+  @CsvSource({"0, 37=NONE, 14=0", "20270109, 37=NONE, 14=0", "20270107, 37=20270107-1-A, 14=4"})
+  void aRepeatedCancelStatesAClosedOrderOnlyIfThatIsItsOwn(int orderDay, String expectedOrderId, String expectedCumQty) {
+    connection.sendMessage('F', 2, "97=Y|" + CANCEL);
+    pipeline.answerCall(TODAY, Reason.OK, true);
+    pipeline.answerStatusQuery(new OrderState(OrderStatus.CANCELLED, 3, orderDay, Reason.OK, null, null, 0, 0, 4, 100_000));
+    connection.expectMessage("150=4", "39=4", expectedOrderId, expectedCumQty);
+  }
+
+  @Test
+  void aRejectionForAnotherDatesOrderStatesThatOrder() {
+    Reason reason = Reason.ID_IN_USE;
     connection.sendMessage('D', 2, "97=Y|" + ORDER);
     pipeline.answerCall(TODAY, reason, false);
     pipeline.answerStatusQuery(OrderStatus.REJECTED, reason);
@@ -185,6 +206,10 @@ class FixTradingDayTest {
   private void assertSubmitted(Request expected) {
     assertThat(FieldList.encodeRecord(() -> expected.setClient("desk-a")))
         .contains(pipeline.calls.element().recordText());
+  }
+
+  private static long parseMicros(String time) {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(time.replaceFirst("(....)(..)(..)-", "$1-$2-$3T") + "Z"));
   }
 
   private static OrderState createOpenOrder(long sequence, int orderDay) {

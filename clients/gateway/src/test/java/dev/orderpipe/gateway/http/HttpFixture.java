@@ -3,6 +3,7 @@ package dev.orderpipe.gateway.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.client.GatewayRejection;
 import dev.orderpipe.client.LibraryInternals;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
@@ -43,7 +44,9 @@ final class HttpFixture implements SharedPipeline {
   final Queue<Answer> answers = new ArrayDeque<>();
 
   final List<Integer> submittedDays = new ArrayList<>();
-  final ClientRegistry clients;
+  final List<Request> submittedRequests = new ArrayList<>();
+ final List<GatewayRejection> rejections = new ArrayList<>();
+ final ClientRegistry clients;
 
   /** The request line and headers of a deposit, without those that frame its body. */
   final String head;
@@ -58,10 +61,14 @@ final class HttpFixture implements SharedPipeline {
   boolean holdsRequests;
 
   HttpFixture(Path directory) throws IOException {
+    this(directory, new Permissions(AccountSet.parse("1"), Set.of(Privilege.DEPOSITS)));
+  }
+
+  HttpFixture(Path directory, Permissions permissions) throws IOException {
     clients = new ClientRegistry(directory);
     String password =
         clients.addClient(
-            "desk", new Permissions(AccountSet.parse("1"), Set.of(Privilege.DEPOSITS)));
+            "desk", permissions);
     head =
         "POST /v1/deposits HTTP/1.1\r\nHost: a\r\nContent-Type: application/json\r\nAuthorization: Basic %s\r\n"
             .formatted(
@@ -128,6 +135,14 @@ final class HttpFixture implements SharedPipeline {
     return head + "Content-Length: " + body.length() + "\r\n\r\n" + body;
   }
 
+  String exchangePost(String resource, String body) {
+    return exchangeText(formatPost(body).replace("/v1/deposits", "/v1/" + resource));
+  }
+
+  String exchangeGet(String resource) {
+    return exchangeText(head.replace("POST /v1/deposits", "GET /v1/" + resource) + "\r\n");
+  }
+
   void addResult(Reason reason, int tradingDay) {
     answers.add(Answer.fromResult(Result.create(reason, 0, tradingDay, 7, /* duplicate= */ false)));
   }
@@ -160,12 +175,23 @@ final class HttpFixture implements SharedPipeline {
   }
 
   private Answer createAnswer(Request request) {
-    submittedDays.add(LibraryInternals.getTradingDay(request));
+    submittedRequests.add(request);
+ submittedDays.add(LibraryInternals.getTradingDay(request));
     return Objects.requireNonNullElse(
         answers.poll(),
         Answer.fromResult(
             Result.create(
                 Reason.OK, 0, LibraryInternals.getTradingDay(request), 7, /* duplicate= */ false)));
+  }
+
+  @Override
+  public void recordRejection(GatewayRejection rejection) {
+    rejections.add(rejection);
+  }
+
+  @Override
+  public int getPartitionCount() {
+    return 2;
   }
 
   @Override

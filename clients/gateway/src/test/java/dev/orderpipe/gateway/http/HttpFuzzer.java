@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.orderpipe.client.GatewayRejection;
 import dev.orderpipe.client.LibraryInternals;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
+import dev.orderpipe.gateway.FieldList;
 import dev.orderpipe.gateway.TextMutator;
 import dev.orderpipe.gateway.auth.AccountSet;
 import dev.orderpipe.gateway.auth.ClientRegistry;
@@ -102,6 +104,16 @@ public final class HttpFuzzer implements SharedPipeline {
     Reason reason = mutator.selectElement(List.of(Reason.values()));
     hasExecuted |= reason.outcome() == Outcome.ACCEPTED;
     return Answer.fromResult(Result.create(reason, 0, 3, 7, /* duplicate= */ false));
+  }
+
+  @Override
+  public void recordRejection(GatewayRejection rejection) {
+    assertThat(FieldList.encodeRecord(() -> new Request().setGatewayRejection(rejection))).isPresent();
+  }
+
+  @Override
+  public int getPartitionCount() {
+    return 1;
   }
 
   @Override

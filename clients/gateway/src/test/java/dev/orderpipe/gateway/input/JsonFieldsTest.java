@@ -30,7 +30,7 @@ class JsonFieldsTest {
       strings = {
         "0",
         "-1",
-        "0.00001",
+        "0.0000001",
         "1e999999999",
         "9223372036854775808",
         "null",
@@ -41,7 +41,14 @@ class JsonFieldsTest {
   void namesTheFieldOfAnInvalidNumber(String value) {
     JsonFields fields = parseValue(value);
     assertThatThrownBy(() -> fields.getPositiveMoney("field")).hasMessageStartingWith("field");
-    assertThatThrownBy(() -> fields.getPositiveLong("field")).hasMessageStartingWith("field");
+    assertThatThrownBy(() -> FieldParser.parsePositiveQuantity("field", fields.getNumberText("field"))).hasMessageStartingWith("field");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.00001", "17.00005", "1e-40"})
+  void aSmallFractionIsNeitherMoneyNorAnAccountsName(String value) {
+    assertThatThrownBy(() -> parseValue(value).getPositiveMoney("field")).hasMessageStartingWith("field");
+    assertThatThrownBy(() -> parseValue(value).getAccount("field")).hasMessageStartingWith("field");
   }
 
   @ParameterizedTest

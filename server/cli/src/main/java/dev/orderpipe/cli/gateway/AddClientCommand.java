@@ -37,7 +37,7 @@ public final class AddClientCommand implements Callable<Integer> {
       names = "--accounts",
       paramLabel = "LIST",
       required = true,
-      description = "The accounts that the client may use, such as 17,100-199.")
+      description = "The accounts that the client may use, such as 17,100-199,5DB-10042-1,ACME:* or * for all." + " Write a name of digits and hyphens as =123-45678.")
   private String accounts;
 
   @Option(names = "--allow-deposits", description = "Permit deposits into those accounts.")
@@ -51,6 +51,18 @@ public final class AddClientCommand implements Callable<Integer> {
 
   @Option(names = "--allow-settlements", description = "Permit settlements on those accounts.")
   private boolean allowSettlements;
+
+  @Option(names = "--allow-venue-events", description = "Permit busts, and a venue's cancels, replaces and rejections, on those accounts.")
+  private boolean allowVenueEvents;
+
+  @Option(names = "--allow-account-changes", description = "Permit opening those accounts, and setting their status.")
+  private boolean allowAccountChanges;
+
+  @Option(names = "--allow-loads", description = "Permit setting the balances and positions of those accounts.")
+  private boolean allowLoads;
+
+  @Option(names = "--allow-reference-prices", description = "Permit setting reference prices, which apply to all accounts.")
+  private boolean allowReferencePrices;
 
   @Override
   public Integer call() throws IOException {
@@ -73,6 +85,10 @@ public final class AddClientCommand implements Callable<Integer> {
       case WITHDRAWALS -> allowWithdrawals;
       case FILLS -> allowFills;
       case SETTLEMENTS -> allowSettlements;
+      case VENUE_EVENTS -> allowVenueEvents;
+      case ACCOUNT_CHANGES -> allowAccountChanges;
+      case LOADS -> allowLoads;
+      case REFERENCE_PRICES -> allowReferencePrices;
     };
   }
 }

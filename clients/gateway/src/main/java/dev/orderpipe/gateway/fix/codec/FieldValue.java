@@ -62,6 +62,15 @@ public final class FieldValue implements CharSequence {
     return this;
   }
 
+  /** Appends {@code units} of 10 to the power of {@code -decimalCount}, which are not negative. */
+  public FieldValue appendDecimal(long units, int decimalCount) {
+    appendNumber(units / Math.powExact(10L, decimalCount)).appendCharacter('.');
+    reserveBytes(decimalCount);
+    Bytes.putDigits(bytes, end, end + decimalCount, units);
+    end += decimalCount;
+    return this;
+  }
+
   public boolean contentEquals(String text) {
     boolean isEqual = length() == text.length();
     for (int index = 0; isEqual && index < text.length(); index++) {
@@ -71,7 +80,7 @@ public final class FieldValue implements CharSequence {
   }
 
   /** Returns the decimal number between the two indexes, or -1 if there is none. */
-  long parseDigits(int fromIndex, int toIndex) {
+  public long parseDigits(int fromIndex, int toIndex) {
     if (toIndex == fromIndex || toIndex - fromIndex > MAX_DIGIT_COUNT) {
       return -1;
     }

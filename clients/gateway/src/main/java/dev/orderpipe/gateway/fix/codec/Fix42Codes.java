@@ -1,6 +1,7 @@
 package dev.orderpipe.gateway.fix.codec;
 
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 
@@ -10,7 +11,8 @@ final class Fix42Codes {
   static final int MAX_TAG = 446;
   static final long OMITTED = -1;
 
-  private static final int MAX_ORDER_REJECT_REASON = 8;
+  private static final char REPLACED_STATUS = '5';
+ private static final int MAX_ORDER_REJECT_REASON = 8;
   private static final int MAX_CANCEL_REJECT_REASON = 3;
   private static final int MAX_BUSINESS_REJECT_REASON = 5;
   private static final int MAX_SESSION_REJECT_REASON = 11;
@@ -40,6 +42,11 @@ final class Fix42Codes {
   /** Returns "status" or "new". */
   static char getTransactionType(char execType) {
     return execType == ExecTypeValues.OrderStatus ? '3' : '0';
+  }
+
+  /** In FIX 4.2, a replace gives an order without fills the status Replaced. */
+  static char convertOrderStatus(char execType, char orderStatus) {
+    return execType == ExecTypeValues.Replaced && orderStatus == OrdStatusValues.New ? REPLACED_STATUS : orderStatus;
   }
 
   /** FIX 4.2 describes a status report and a trade by the order's status. */

@@ -96,7 +96,8 @@ public final class InboundMessage {
     return tags[index];
   }
 
-  FieldValue getValueAt(int index) {
+  /** Unlike the other getters, it permits a repeated or empty field. */
+ public FieldValue getValueAt(int index) {
     return values[index];
   }
 
@@ -149,11 +150,15 @@ public final class InboundMessage {
   }
 
   public long getEpochMillis(int tag) {
-    long epochMillis = timestampParser.parseEpochMillis(getValue(tag));
-    if (epochMillis < 0) {
+    return getEpochMicros(tag) / 1000;
+  }
+
+  public long getEpochMicros(int tag) {
+    long epochMicros = timestampParser.parseEpochMicros(getValue(tag));
+    if (epochMicros < 0) {
       throw FieldException.forIncorrectFormat(tag, "a UTC time such as 20270108-17:00:00.000");
     }
-    return epochMillis;
+    return epochMicros;
   }
 
   /** A data field may contain the delimiter, so the field before it has its length. */

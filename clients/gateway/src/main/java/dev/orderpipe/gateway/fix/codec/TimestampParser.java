@@ -10,13 +10,14 @@ final class TimestampParser {
   private static final String SECOND_PATTERN = "00000000-00:00:00";
   private static final int SECONDS_END = SECOND_PATTERN.length();
   private static final int MILLIS_END = SECONDS_END + ".000".length();
-  private static final int MAX_LENGTH = SECONDS_END + ".000000000000".length();
+  private static final int MICROS_END = SECONDS_END + ".000000".length();
+ private static final int MAX_LENGTH = SECONDS_END + ".000000000000".length();
 
   private final byte[] lastSecondText = new byte[SECONDS_END];
   private long lastEpochSecond = INVALID;
 
-  /** Returns the milliseconds since the epoch, or a negative number. */
-  long parseEpochMillis(FieldValue value) {
+  /** Returns the microseconds since the epoch, or a negative number. */
+  long parseEpochMicros(FieldValue value) {
     int length = value.length();
     boolean hasValidFraction =
         length >= MILLIS_END
@@ -32,7 +33,11 @@ final class TimestampParser {
       System.arraycopy(value.bytes, value.start, lastSecondText, 0, SECONDS_END);
       lastEpochSecond = parseEpochSecond(value);
     }
-    return lastEpochSecond * 1000 + Math.max(millis, 0);
+    long micros = lastEpochSecond * 1000 + Math.max(millis, 0);
+    for (int index = MILLIS_END; index < MICROS_END; index++) {
+      micros = 10 * micros + (index < length ? value.charAt(index) - '0' : 0);
+    }
+    return micros;
   }
 
   private static long parseEpochSecond(FieldValue value) {

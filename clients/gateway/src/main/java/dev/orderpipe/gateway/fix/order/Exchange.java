@@ -24,6 +24,18 @@ import org.jspecify.annotations.Nullable;
  * gateway computes the same key for a resend. Only {@link #start} can execute the request.
  */
 final class Exchange {
+  /** Which order a status query asks for. */
+  private enum StatusKey {
+    /** The one that OrderID(37) names. */
+    ORDER_ID,
+    /** The open one with the ClOrdID that the request is about, or else the latest kept one. */
+    ANY_DATE,
+    /** The one that has the request's own ClOrdID and date as a name. */
+    OWN_KEY,
+    /** The one with the request's own ClOrdID in the kept date before the request's. */
+    PREVIOUS_DATE
+  }
+
   final FixRequest request = new FixRequest();
   final FixAnswer answer = new FixAnswer();
 
@@ -45,7 +57,7 @@ final class Exchange {
   private @Nullable Reason statusReason;
 
   private @Nullable OrderState status;
-  private int statusDay;
+  private StatusKey statusKey = StatusKey.ANY_DATE;
 
   Exchange(Pipeline pipeline, Request query, Consumer<Exchange> completionListener) {
     this.pipeline = pipeline;
@@ -76,14 +88,14 @@ final class Exchange {
 
   /** {@code content} is set if the request {@link FixRequest#hasContent}. */
   void start(Request content, @Nullable TradingCalendar calendar) {
-    request.tradingDay = calendar == null ? 0 : calendar.findDayOfSecond(request.transactSeconds);
+    request.tradingDay = calendar == null ? 0 : calendar.findDayOfSecond(request.getTransactSeconds());
     answer.orderDay = request.tradingDay;
     if (!request.hasContent || request.type == RequestType.STATUS_QUERY) {
       continueAfterResults();
     } else if (calendar == null) {
       finishUndecided(Reason.UNAVAILABLE);
     } else if (request.tradingDay == 0) {
-      boolean isAhead = calendar.isAfterCurrentDay(Instant.ofEpochSecond(request.transactSeconds));
+      boolean isAhead = calendar.isAfterCurrentDay(Instant.ofEpochSecond(request.getTransactSeconds()));
       finishUndecided(isAhead ? Reason.DAY_NOT_STARTED : Reason.DAY_EXPIRED);
     } else if (answer.error != null) {
       queryDecision(this::onLookupAfterError);
@@ -128,9 +140,10 @@ final class Exchange {
   private void onDecision(Result result) {
     outstandingCount--;
     answer.wasTransmitted = result.getOutcome() != Outcome.REFUSED;
-    answer.setResult(result);
-    if (request.type == RequestType.CANCEL && answer.isAccepted() && !answer.isDuplicate) {
-      answer.orderDay = result.getOrderDay();
+    answer.mayBeLogged = Pipeline.mayBeLogged(result.getReason());
+ answer.setResult(result);
+    if (request.type.changesOrder() && answer.isAccepted() && !answer.isDuplicate) {
+      answer.setChangedOrder(result);
     }
     continueAfterResults();
   }
@@ -166,9 +179,8 @@ final class Exchange {
     outstandingCount--;
     OrderState order = result.getOrderState();
     // An earlier release's orders are undated, and the cluster does not know which days had any.
-    boolean hasDayNumber = OrderIds.isDayNumber(request.orderDay);
-    boolean namesUndatedOrder = hasDayNumber || request.orderDay == TradingDays.UNDATED_ORDER;
-    boolean isForgotten =
+    boolean hasDayNumber = request.orderId.hasDayNumber();
+    boolean namesUndatedOrder = hasDayNumber || request.orderId.day == TradingDays.UNDATED_ORDER; boolean isForgotten =
         order == null
             ? hasDayNumber && result.getReason() == Reason.NOT_FOUND
             : namesUndatedOrder && order.orderDay() != Request.UNDATED;
@@ -182,7 +194,7 @@ final class Exchange {
       return;
     }
     if (needsOrderStatus()) {
-      if (statusReason == null || statusDay != selectStatusDay()) {
+      if (statusReason == null || statusKey != selectStatusKey()) {
         submitStatusQuery();
       }
       if (outstandingCount > 0) {
@@ -204,27 +216,44 @@ final class Exchange {
               answer.isRejected()
                   ? answer.error == null && !answer.isDuplicateId()
                   : !answer.isDuplicate;
-          case CANCEL -> answer.isAccepted() && !answer.isDuplicate;
+          case CANCEL, REPLACE -> answer.isAccepted() && !answer.isDuplicate;
           case MASS_CANCEL -> true;
           case STATUS_QUERY -> answer.error != null;
         };
     return !isImplied && FieldRules.isValidId(request.getOrderClOrdId());
   }
 
-  /** An undated query finds the open order with the ID, or else the latest kept one. */
-  private int selectStatusDay() {
-    if (request.type != RequestType.ORDER) {
-      return request.orderDay == TradingDays.UNDATED_ORDER ? Request.UNDATED : request.orderDay;
+  /** Before the decision, it assumes a repeated acceptance. */
+  private StatusKey selectStatusKey() {
+    if (request.orderId.isParsed()) {
+      return StatusKey.ORDER_ID;
     }
-    boolean namesOtherDay =
-        answer.reason == Reason.ID_IN_USE || answer.reason == Reason.POSSIBLE_DUPLICATE;
-    return namesOtherDay ? Request.UNDATED : request.tradingDay;
+    return switch (request.type) {
+      case ORDER ->
+          switch (answer.reason) {
+            case ID_IN_USE -> StatusKey.ANY_DATE;
+            case POSSIBLE_DUPLICATE -> StatusKey.PREVIOUS_DATE;
+            default -> StatusKey.OWN_KEY;
+          };
+      // A replace that has taken effect may have displaced its OrigClOrdID as a name.
+      case REPLACE -> answer.isAccepted() ? StatusKey.OWN_KEY : StatusKey.ANY_DATE;
+      case CANCEL, MASS_CANCEL, STATUS_QUERY -> StatusKey.ANY_DATE;
+    };
   }
 
   private void submitStatusQuery() {
-    statusDay = selectStatusDay();
+    statusKey = selectStatusKey();
     status = null;
-    query.setOrderStatusQuery(request.account, request.getOrderClOrdId()).setTradingDay(statusDay);
+    int day =
+        switch (statusKey) {
+          case ORDER_ID -> request.orderId.day == TradingDays.UNDATED_ORDER ? Request.UNDATED : request.orderId.day;
+          case ANY_DATE -> Request.UNDATED;
+          case OWN_KEY, PREVIOUS_DATE -> request.tradingDay;
+        };
+    query
+        .setOrderStatusQuery(request.account, statusKey == StatusKey.OWN_KEY ? request.id : request.getOrderClOrdId())
+        .setTradingDay(day)
+        .setPossibleResend(statusKey == StatusKey.PREVIOUS_DATE);
     statusReason = pipeline.submitRequest(query, statusListener);
     outstandingCount += statusReason == null ? 1 : 0;
   }
@@ -238,17 +267,26 @@ final class Exchange {
       if (!answer.isRejected()) {
         answer.setUndecided(reason);
       }
+    } else if (status == null && request.type == RequestType.REPLACE && statusKey == StatusKey.OWN_KEY) {
+      // The venue has rejected the replace, or another has followed. The order may still be open.
+      answer.setUnnamedOrder();
     } else if (isExpired || (isRepeatedAcceptance && !mayBeDecidedOrder(status))) {
       answer.setExpiredOrder();
     } else if (status != null) {
       answer.setOrder(status);
+      answer.isNamedByReplace |= request.type == RequestType.REPLACE && statusKey == StatusKey.OWN_KEY;
     }
   }
 
-  /** An order of another date can have the ClOrdID that a repeated acceptance names. */
+  /**
+   * An order of another date can have the ClOrdID that a repeated acceptance names. A query of any
+   * date prefers a closed undated order to every closed dated one, so finding that proves nothing.
+   */
   private boolean mayBeDecidedOrder(@Nullable OrderState order) {
-    return order != null
-        && order.sequence() <= answer.sequence
-        && order.status() != OrderStatus.REJECTED;
+    if (order == null || order.sequence() > answer.sequence || order.status() == OrderStatus.REJECTED) {
+      return false;
+    }
+    return statusKey != StatusKey.ANY_DATE
+        || (order.orderDay() <= request.tradingDay && (order.orderDay() != Request.UNDATED || order.status().isOpen()));
   }
 }

@@ -26,7 +26,7 @@ public final class FieldPolicy {
           FIX44Tags.PossResend,
           FIX44Tags.OrigSendingTime);
 
-  /** docs/fix-orders.md lists these. */
+  /** docs/fix-orders.md lists these. {@link AuditFields} reads some of them. */
   private static final List<Integer> INFORMATIONAL_TAGS =
       List.of(
           FIX44Tags.SenderSubID,
@@ -51,6 +51,7 @@ public final class FieldPolicy {
           FIX44Tags.ComplianceID,
           FIX44Tags.SolicitedFlag,
           FIX44Tags.OrderCapacity,
+ AuditFields.RULE_80A,
           FIX44Tags.OrderRestrictions,
           FIX44Tags.CustOrderCapacity,
           FIX44Tags.AccountType,
@@ -69,8 +70,7 @@ public final class FieldPolicy {
   /** Each says what the pipeline assumes anyway. */
   private static final Map<Integer, String> NEUTRAL_VALUES =
       Map.ofEntries(
-          Map.entry(FIX44Tags.OrdType, "2"), // Limit
-          Map.entry(FIX44Tags.TimeInForce, "0"), // Day
+          
           Map.entry(FIX44Tags.SecurityType, "CS"), // Common stock
           Map.entry(FIX44Tags.Product, "5"), // Equity
           Map.entry(FIX44Tags.ContractMultiplier, "1"),
@@ -99,7 +99,7 @@ public final class FieldPolicy {
       if (tag < 1) {
         throw new IllegalArgumentException("a tag must be positive, but is " + tag);
       }
-      if (neutralValues.containsKey(tag)) {
+      if (neutralValues.containsKey(tag) || tag == FIX44Tags.OrdType || tag == FIX44Tags.TimeInForce) {
         throw new IllegalArgumentException(
             TagNames.getName(tag) + " changes an order's meaning, so it cannot be ignored");
       }
@@ -129,10 +129,10 @@ public final class FieldPolicy {
   private static boolean belongsToType(int tag, RequestType type) {
     return switch (tag) {
       case FIX44Tags.Account, FIX44Tags.ClOrdID, FIX44Tags.TransactTime -> true;
-      case FIX44Tags.Symbol, FIX44Tags.Side -> type != RequestType.MASS_CANCEL;
-      case FIX44Tags.Price -> type == RequestType.ORDER;
-      case FIX44Tags.OrderQty -> type == RequestType.ORDER || type == RequestType.CANCEL;
-      case FIX44Tags.OrigClOrdID -> type == RequestType.CANCEL;
+      case FIX44Tags.Symbol, FIX44Tags.Side, FIX44Tags.OrdType, FIX44Tags.TimeInForce -> type != RequestType.MASS_CANCEL;
+      case FIX44Tags.Price -> type.setsTerms();
+      case FIX44Tags.OrderQty -> type.setsTerms() || type == RequestType.CANCEL;
+      case FIX44Tags.OrigClOrdID -> type.changesOrder();
       case FIX44Tags.OrderID -> type.namesOrder();
       case FIX44Tags.OrdStatusReqID -> type == RequestType.STATUS_QUERY;
       case FIX44Tags.MassCancelRequestType -> type == RequestType.MASS_CANCEL;

@@ -28,12 +28,18 @@ final class FixAnswer {
   /** The trading day with which that order was sent, for its OrderID(37). */
   int orderDay;
 
-  /** The fill totals of that order or of the cancelled one, or {@link Result#NOT_STORED}. */
-  long filledQuantity;
-
+  // The packed values of that order, from the status query or the first acceptance of its change.
+  long openQuantity;
+  long price;
   long filledValue;
 
-  /** Whether the status query got no answer. */
+  /** May be {@link Result#NOT_STORED}. */
+  long filledQuantity;
+
+  /** Whether the request has named that order by a replace's ClOrdID, so its own is not known. */
+  boolean isNamedByReplace;
+
+  /** Whether the status query got no answer, or has failed to find an order that may be open. */
   boolean isStatusUnknown;
 
   /** Whether the order is not open, and the cluster no longer keeps its state. */
@@ -42,15 +48,22 @@ final class FixAnswer {
   /** Whether the request itself has left for the cluster, so that it cannot be called refused. */
   boolean wasTransmitted;
 
+  /** Whether the audit has, or may have, the request's own row. */
+  boolean mayBeLogged;
+
   void reset() {
+    mayBeLogged = false;
     error = null;
     pendingText = null;
     isInconclusive = false;
     reason = Reason.OK;
     isDuplicate = false;
     order = null;
-    filledQuantity = 0;
+    openQuantity = 0;
+ price = 0;
+ filledQuantity = 0;
     isStatusUnknown = false;
+ isNamedByReplace = false;
     isOrderExpired = false;
     wasTransmitted = false;
   }
@@ -61,18 +74,35 @@ final class FixAnswer {
       partition = result.getPartition();
       sequence = result.getSequence();
       isDuplicate = result.isDuplicate();
-      filledQuantity = result.getFilledQuantity();
-      filledValue = result.getFilledValue();
+      
     } else {
       setUndecided(result.getReason());
     }
   }
 
+  /** {@code result} is the first acceptance of a cancel or a replace. */
+  void setChangedOrder(Result result) {
+    orderDay = result.getOrderDay();
+    isNamedByReplace = result.isNamedByReplace();
+    openQuantity = result.getPackedOpenQuantity();
+    price = result.getPackedPrice();
+    filledQuantity = result.getPackedFilledQuantity();
+    filledValue = result.getPackedFilledValue();
+  }
+
   void setOrder(OrderState order) {
     this.order = order;
     orderDay = order.orderDay();
-    filledQuantity = order.hasFillTotals() ? order.filledQuantity() : Result.NOT_STORED;
-    filledValue = order.filledValue();
+    isNamedByReplace = order.isNamedByReplace();
+    filledQuantity = order.hasFillTotals() ? order.packedFilledQuantity() : Result.NOT_STORED;
+    filledValue = order.packedFilledValue();
+ openQuantity = order.packedOpenQuantity();
+ price = order.packedPrice();
+  }
+
+  void setUnnamedOrder() {
+    isStatusUnknown = true;
+    filledQuantity = Result.NOT_STORED;
   }
 
   void setExpiredOrder() {

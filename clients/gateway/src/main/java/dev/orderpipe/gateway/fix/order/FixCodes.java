@@ -5,13 +5,44 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.CxlRejReasonValues
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassCancelRejectReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdRejReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.TimeInForceValues;
 import dev.orderpipe.gateway.auth.PermissionException;
+import dev.orderpipe.protocol.record.Side;
+import dev.orderpipe.protocol.record.TimeInForce;
 
 /** Maps the pipeline's reasons and statuses to FIX codes. Text(58) has the exact reason. */
 final class FixCodes {
   private FixCodes() {}
 
-  /** Returns the OrdStatus(39) of a rejection or a status report. */
+  /** Returns {@code NULL_VAL} for a Side(54) that the pipeline lacks. */
+  static Side findSide(char code) {
+    return switch (code) {
+      case SideValues.Buy -> Side.BUY;
+      case SideValues.Sell -> Side.SELL;
+      case SideValues.SellShort -> Side.SELL_SHORT;
+      default -> Side.NULL_VAL;
+    };
+  }
+
+  static char getSideCode(Side side) {
+    return switch (side) {
+      case BUY -> SideValues.Buy;
+      case SELL -> SideValues.Sell;
+      case SELL_SHORT -> SideValues.SellShort;
+      case NULL_VAL -> SideValues.Undisclosed;
+    };
+  }
+
+  static char getTimeInForceCode(TimeInForce timeInForce) {
+    return switch (timeInForce) {
+      case DAY -> TimeInForceValues.Day;
+      case GTC -> TimeInForceValues.GoodTillCancel;
+      case IOC -> TimeInForceValues.ImmediateOrCancel;
+    };
+  }
+
+  /** Returns the OrdStatus(39) of the order that a status query has found, or not found. */
   static char getOrderStatus(FixAnswer answer) {
     if (answer.isOrderExpired) {
       return OrdStatusValues.DoneForDay;
@@ -22,13 +53,21 @@ final class FixCodes {
     return switch (answer.order.status()) {
       case OPEN -> OrdStatusValues.New;
       case PARTIALLY_FILLED -> OrdStatusValues.PartiallyFilled;
-      case FILLED -> OrdStatusValues.Filled;
+ case FILLED -> OrdStatusValues.Filled;
       case CANCELLED -> OrdStatusValues.Canceled;
       case REJECTED -> OrdStatusValues.Rejected;
       case CLOSED -> OrdStatusValues.DoneForDay;
       case PENDING_CANCEL -> OrdStatusValues.PendingCancel;
       case PENDING_REPLACE -> OrdStatusValues.PendingReplace;
     };
+  }
+
+  /** Returns the OrdStatus(39) after a replace has taken effect. */
+  static char getReplacedStatus(FixAnswer answer) {
+    if (answer.openQuantity == 0) {
+      return OrdStatusValues.Filled;
+    }
+    return answer.filledQuantity == 0 ? OrdStatusValues.New : OrdStatusValues.PartiallyFilled;
   }
 
   static int getOrderRejectReason(FixAnswer answer) {
@@ -38,10 +77,12 @@ final class FixCodes {
           : OrdRejReasonValues.Other;
     }
     return switch (answer.reason) {
-      case INSUFFICIENT_FUNDS, OVERFLOW, QUANTITY_LIMIT, VALUE_LIMIT, TOO_MANY_OPEN_ORDERS ->
+      case INSUFFICIENT_FUNDS, OVERFLOW, QUANTITY_LIMIT, VALUE_LIMIT, TOO_MANY_OPEN_ORDERS, TOO_MANY_POSITIONS, INSUFFICIENT_POSITION, GROUP_LIMIT, FIRM_LIMIT, PRICE_COLLAR, THROTTLED ->
           OrdRejReasonValues.OrderExceedsLimit;
-      case UNKNOWN_ACCOUNT -> OrdRejReasonValues.UnknownAccount;
-      case ID_CONFLICT, ID_IN_USE, POSSIBLE_DUPLICATE -> OrdRejReasonValues.DuplicateOrder;
+      case UNKNOWN_SYMBOL -> OrdRejReasonValues.UnknownSymbol;
+ case HALTED_SYMBOL -> OrdRejReasonValues.ExchangeClosed;
+ case UNKNOWN_ACCOUNT -> OrdRejReasonValues.UnknownAccount;
+      case ID_CONFLICT, ID_IN_USE, POSSIBLE_DUPLICATE, DUPLICATE_ORDER -> OrdRejReasonValues.DuplicateOrder;
       case DAY_CLOSED -> OrdRejReasonValues.TooLateToEnter;
       default -> OrdRejReasonValues.Other;
     };
@@ -55,7 +96,8 @@ final class FixCodes {
                 CxlRejReasonValues.TooLateToCancel;
             default -> CxlRejReasonValues.UnknownOrder;
           };
-      case ID_CONFLICT, POSSIBLE_DUPLICATE -> CxlRejReasonValues.DuplicateClOrdID;
+      case ORDER_PENDING -> CxlRejReasonValues.OrderAlreadyInPendingStatus;
+ case ID_CONFLICT, ID_IN_USE, POSSIBLE_DUPLICATE -> CxlRejReasonValues.DuplicateClOrdID;
       default -> CxlRejReasonValues.Other;
     };
   }

@@ -1,23 +1,25 @@
 package dev.orderpipe.gateway.fix.order;
 
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassCancelRequestTypeValues;
-import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.gateway.auth.Client;
 import dev.orderpipe.gateway.auth.Permissions;
+import dev.orderpipe.gateway.fix.codec.FieldException;
 import dev.orderpipe.gateway.fix.codec.FieldValue;
 import dev.orderpipe.gateway.fix.codec.InboundMessage;
 import dev.orderpipe.gateway.fix.codec.TagNames;
 import dev.orderpipe.gateway.input.FieldParser;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.Side;
+import dev.orderpipe.protocol.record.TimeInForce;
 import org.jspecify.annotations.Nullable;
 
 /** A reusable copy of an application message: what to submit, and what its report repeats. */
 final class FixRequest {
-  static final String NO_ORDER_ID = "NONE";
+  
 
-  private static final int MAX_ORDINARY_CHARACTERS = 512;
+  private static final int MAX_ORDINARY_CHARACTERS = 768;
   private static final String FIX_SIDES = "123456789ABCDEFG";
   private static final String FIX_MASS_CANCEL_TYPES = "1234567";
 
@@ -29,6 +31,11 @@ final class FixRequest {
   final FieldValue quantity = new FieldValue();
   final FieldValue price = new FieldValue();
   final FieldValue statusRequestId = new FieldValue();
+  final FieldValue orderType = new FieldValue();
+  final FieldValue timeInForce = new FieldValue();
+
+  final OrderId orderId = new OrderId();
+  final AuditFields auditFields = new AuditFields();
 
   RequestType type = RequestType.ORDER;
   long sequenceNumber;
@@ -36,10 +43,10 @@ final class FixRequest {
   char massCancelType;
   boolean isMarkedAsResend;
 
-  /** TransactTime(60) in seconds since the epoch, or 0 for a status request. */
-  long transactSeconds;
+  /** TransactTime(60) in microseconds since the epoch, or 0 for a status request. */
+ long transactMicros;
 
-  /** The date that contains {@link #transactSeconds}, or 0 if the calendar has none. */
+  /** The date that contains {@link #transactMicros}, or 0 if the calendar has none. */
   int tradingDay;
 
   /** An account that the client may use, or else 0. */
@@ -47,8 +54,7 @@ final class FixRequest {
 
   String clientName = "";
 
-  /** The trading day in OrderID(37), or 0 if there is none. */
-  int orderDay;
+  
 
   /** Whether {@link #parseContent} has set the content, as it can despite an unsupported field. */
   boolean hasContent;
@@ -57,30 +63,29 @@ final class FixRequest {
   void copyFields(RequestType type, InboundMessage message) {
     this.type = type;
     account = 0;
-    orderDay = 0;
     hasContent = false;
     sequenceNumber = message.getUnsignedLong(FIX44Tags.MsgSeqNum);
     isMarkedAsResend =
         message.getFlag(FIX44Tags.PossResend) || message.getFlag(FIX44Tags.PossDupFlag);
     boolean isQuery = type == RequestType.STATUS_QUERY;
-    transactSeconds = isQuery ? 0 : message.getEpochMillis(FIX44Tags.TransactTime) / 1000;
+    transactMicros = isQuery ? 0 : message.getEpochMicros(FIX44Tags.TransactTime);
     copyText(isQuery ? message.findValue(FIX44Tags.OrdStatusReqID) : null, statusRequestId);
     copyText(message.getValue(FIX44Tags.ClOrdID), id);
     copyText(message.findValue(FIX44Tags.Account), accountText);
     copyText(
-        type == RequestType.CANCEL ? message.getValue(FIX44Tags.OrigClOrdID) : null, originalId);
-    copyText(type == RequestType.ORDER ? message.findValue(FIX44Tags.OrderQty) : null, quantity);
-    copyText(type == RequestType.ORDER ? message.findValue(FIX44Tags.Price) : null, price);
+        type.changesOrder() ? message.getValue(FIX44Tags.OrigClOrdID) : null, originalId);
+    copyText(type.setsTerms() ? message.findValue(FIX44Tags.OrderQty) : null, quantity);
+    copyText(type.setsTerms() ? message.findValue(FIX44Tags.Price) : null, price);
     if (type == RequestType.MASS_CANCEL) {
       massCancelType = message.getCode(FIX44Tags.MassCancelRequestType, FIX_MASS_CANCEL_TYPES);
     } else {
       copyText(message.getValue(FIX44Tags.Symbol), symbol);
       side = message.getCode(FIX44Tags.Side, FIX_SIDES);
     }
-    if (type == RequestType.ORDER) {
-      // FIX requires the field. FieldPolicy checks its value.
-      message.getValue(FIX44Tags.OrdType);
-    }
+    copyText(type.setsTerms() ? message.getValue(FIX44Tags.OrdType) : null, orderType);
+    copyText(type.setsTerms() ? message.findValue(FIX44Tags.TimeInForce) : null, timeInForce);
+    orderId.copyText(type.namesOrder() ? message.findValue(FIX44Tags.OrderID) : null);
+    auditFields.readFields(message);
   }
 
   /**
@@ -90,12 +95,11 @@ final class FixRequest {
    * @throws PermissionException if {@code client} may not use the account
    */
   void parseContent(InboundMessage message, Client client, FieldPolicy policy, Request content) {
-    account = parseAccount(message, client.permissions());
     clientName = client.name();
+ account = parseAccount(client.permissions());
     try {
-      parseValues(message, content);
-    } catch (IllegalArgumentException e) {
-      // An unsupported field explains more, such as the OrdType of an order without a price.
+      parseValues(content); } catch (IllegalArgumentException e) {
+      // An unsupported field explains more, such as the CashOrderQty of an order without a quantity.
       policy.checkFields(type, message);
       throw e;
     }
@@ -115,46 +119,98 @@ final class FixRequest {
             + symbol.getCapacity()
             + quantity.getCapacity()
             + price.getCapacity()
-            + statusRequestId.getCapacity()
+            + statusRequestId.getCapacity() + orderType.getCapacity() + timeInForce.getCapacity() + 2 * orderId.text.getCapacity()
         <= MAX_ORDINARY_CHARACTERS;
   }
 
-  /** Returns the ClOrdID of the order that this request is about. */
-  FieldValue getOrderClOrdId() {
-    return type == RequestType.CANCEL ? originalId : id;
+  long getTransactSeconds() {
+    return transactMicros / 1_000_000;
   }
 
-  private void parseValues(InboundMessage message, Request content) {
-    orderDay = parseOrderDay(message.findValue(FIX44Tags.OrderID));
+  /**
+   * Returns the ID that names the order that this request is about. That in OrderID(37) prevails,
+   * because it is also valid after any replace.
+   */
+  FieldValue getOrderClOrdId() {
+    if (orderId.isParsed()) {
+      return orderId.clOrdId;
+    }
+    return type.changesOrder() ? originalId : id;
+  }
+
+  private void parseValues(Request content) {
+    if (!orderId.text.isEmpty()) {
+      parseOrderId();
+    }
     Request parsed =
         switch (type) {
-          case ORDER ->
-              content.setOrder(
-                  account,
-                  id,
-                  symbol,
-                  parseSide(),
-                  parseLong(FIX44Tags.OrderQty, quantity),
-                  FieldParser.parsePositiveMoney(checkPresent(FIX44Tags.Price, price), price));
-          case CANCEL ->
-              content.setCancel(account, id, originalId, symbol, parseSide()).setOrderDay(orderDay);
+          case ORDER -> {
+            long limit = parseLimit();
+            yield content.setContent(RecordType.ORDER, account, id, null, symbol, parseSide(), parseQuantity(), limit).setTimeInForce(parseTimeInForce());
+          }
+          case CANCEL -> content.setCancel(account, id, getOrderClOrdId(), symbol, parseSide()).setOrderDay(orderId.day);
+          case REPLACE -> {
+            long limit = parseLimit();
+            parseTimeInForce();
+            yield content.setContent(RecordType.REPLACE, account, id, getOrderClOrdId(), symbol, parseSide(), parseQuantity(), limit).setOrderDay(orderId.day);
+          }
           case MASS_CANCEL -> parseMassCancel(content);
-          case STATUS_QUERY -> content.setOrderStatusQuery(account, id);
+          case STATUS_QUERY -> content.setOrderStatusQuery(account, getOrderClOrdId());
         };
-    parsed.setClient(clientName);
+    auditFields.addToRequest(parsed.setClient(clientName).setTransactTimeMicros(transactMicros));
     hasContent = true;
   }
 
-  private long parseAccount(InboundMessage message, Permissions permissions) {
-    FieldValue orderId = message.findValue(FIX44Tags.OrderID);
-    if (accountText.isEmpty() && type.namesOrder() && orderId != null && isAssigned(orderId)) {
-      return permissions.checkAccount(OrderIds.parseAccount(orderId));
+  private long parseAccount(Permissions permissions) {
+    if (accountText.isEmpty() && !orderId.text.isEmpty()) {
+      orderId.parseText();
+      return permissions.checkAccount(orderId.account);
     }
     // FIX 4.4 defines no Account in this message, so not every engine can send one.
     if (type == RequestType.MASS_CANCEL && accountText.isEmpty()) {
       return permissions.getOnlyAccount();
     }
-    return permissions.checkAccount(parseLong(FIX44Tags.Account, accountText));
+    return permissions.checkAccount(FieldParser.parseAccount(checkPresent(FIX44Tags.Account, accountText), accountText));
+  }
+
+  private void parseOrderId() {
+    if (orderId.isParsed()) {
+      return;
+    }
+    orderId.parseText();
+    if (orderId.account != account) {
+      orderId.day = 0;
+      throw new IllegalArgumentException("OrderID(37) " + orderId.text + " is not of account " + accountText);
+    }
+  }
+
+  private long parseQuantity() {
+    return FieldParser.parsePositiveQuantity(checkPresent(FIX44Tags.OrderQty, quantity), quantity);
+  }
+
+  /** Returns 0 for a market order. */
+  private long parseLimit() {
+    if (orderType.contentEquals("2")) {
+      return FieldParser.parsePositivePrice(checkPresent(FIX44Tags.Price, price), price);
+    }
+    if (type == RequestType.REPLACE || !orderType.contentEquals("1")) {
+      throw new UnsupportedFieldException(FIX44Tags.OrdType, orderType, type == RequestType.REPLACE ? "2 (limit)" : "1 (market), 2 (limit)");
+    }
+    if (!price.isEmpty()) {
+      throw new IllegalArgumentException("a market order must have no Price(44)");
+    }
+    return 0;
+  }
+
+  private TimeInForce parseTimeInForce() {
+    if (timeInForce.isEmpty() || timeInForce.contentEquals("0")) {
+      return TimeInForce.DAY;
+    } else if (timeInForce.contentEquals("1")) {
+      return TimeInForce.GTC;
+    } else if (timeInForce.contentEquals("3")) {
+      return TimeInForce.IOC;
+    }
+    throw new UnsupportedFieldException(FIX44Tags.TimeInForce, timeInForce, "0 (day), 1 (good till cancel), 3 (immediate or cancel)");
   }
 
   private Request parseMassCancel(Request content) {
@@ -166,27 +222,10 @@ final class FixRequest {
   }
 
   private Side parseSide() {
-    return switch (side) {
-      case SideValues.Buy -> Side.BUY;
-      case SideValues.Sell -> Side.SELL;
-      default ->
-          throw new UnsupportedFieldException(
-              FIX44Tags.Side, String.valueOf(side), "1 (buy), 2 (sell)");
-    };
-  }
-
-  private int parseOrderDay(@Nullable FieldValue orderId) {
-    return orderId != null && isAssigned(orderId)
-        ? OrderIds.parseDay(orderId, account, getOrderClOrdId())
-        : 0;
-  }
-
-  private static boolean isAssigned(FieldValue orderId) {
-    return !orderId.contentEquals(NO_ORDER_ID);
-  }
-
-  private static long parseLong(int tag, CharSequence text) {
-    return FieldParser.parsePositiveLong(checkPresent(tag, text), text);
+    if (FixCodes.findSide(side) == Side.NULL_VAL) {
+      throw new UnsupportedFieldException(FIX44Tags.Side, String.valueOf(side), "1 (buy), 2 (sell), 5 (sell short)");
+    }
+    return FixCodes.findSide(side);
   }
 
   /** Returns the name of {@code tag}. */

@@ -4,6 +4,7 @@ import dev.orderpipe.client.Request;
 import dev.orderpipe.gateway.auth.Client;
 import dev.orderpipe.gateway.auth.PermissionException;
 import dev.orderpipe.gateway.dispatch.Pipeline;
+import dev.orderpipe.gateway.fix.codec.FieldException;
 import dev.orderpipe.gateway.fix.codec.InboundMessage;
 import dev.orderpipe.gateway.fix.session.Application;
 import dev.orderpipe.gateway.fix.session.PendingRequest;
@@ -59,6 +60,14 @@ public final class OrderApplication implements Application {
     }
   }
 
+  @Override
+  public void onRejectedMessage(InboundMessage message, Client client, FieldException error) {
+    RequestType type = RequestType.findType(message.getType());
+    if (type != null && type.setsTerms()) {
+      pipeline.recordRejection(Rejections.describeMessage(type, message, client, error));
+    }
+  }
+
   private void parseContent(
       InboundMessage message, Client client, FixRequest request, FixAnswer answer) {
     try {
@@ -67,7 +76,7 @@ public final class OrderApplication implements Application {
       answer.error = e;
       // A rejection has an OrdStatus, which cannot be queried without the account.
       if (request.account == 0
-          && (request.type == RequestType.CANCEL || request.isMarkedAsResend)) {
+          && (request.type.changesOrder() || request.isMarkedAsResend)) {
         answer.setInconclusive();
       }
     } catch (PermissionException e) {
@@ -82,6 +91,11 @@ public final class OrderApplication implements Application {
   private void finishExchange(Exchange exchange) {
     PendingRequest pending = exchange.getPending();
     reports.sendReport(exchange.request, exchange.answer, pending, exchange.getOutput());
+    if (exchange.request.type.setsTerms() && !exchange.answer.mayBeLogged) {
+      FixAnswer answer = exchange.answer;
+      String cause = answer.error == null ? String.valueOf(answer.pendingText) : answer.getRejectionText();
+      pipeline.recordRejection(Rejections.describeRequest(exchange.request, cause));
+    }
     exchange.clearSession();
     if (idleExchanges.size() < MAX_IDLE_EXCHANGES && exchange.request.hasOrdinaryLength()) {
       idleExchanges.push(exchange);

@@ -1,5 +1,6 @@
 package dev.orderpipe.gateway.fix.order;
 
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import dev.orderpipe.client.OrderState;
@@ -9,6 +10,9 @@ import dev.orderpipe.gateway.fix.codec.MessageWriter;
 import dev.orderpipe.gateway.fix.session.PendingRequest;
 import dev.orderpipe.gateway.fix.session.SessionOutput;
 import dev.orderpipe.protocol.Money;
+import dev.orderpipe.protocol.Prices;
+import dev.orderpipe.protocol.Quantities;
+import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.Side;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -65,21 +69,19 @@ final class ReportBuilder {
 
   void addOrderId(FixRequest request, FixAnswer answer, boolean orderExists) {
     scratchText.clear();
-    getFields()
-        .addText(
-            FIX44Tags.OrderID,
-            orderExists && !isOrderDayUnknown(request, answer)
-                ? OrderIds.appendOrderId(
-                    scratchText,
-                    request.orderDay == 0 ? answer.orderDay : request.orderDay,
-                    request.account,
-                    request.getOrderClOrdId())
-                : scratchText.appendText(FixRequest.NO_ORDER_ID));
+    if (orderExists && request.orderId.isParsed()) {
+      scratchText.appendText(request.orderId.text);
+    } else if (orderExists && !isOrderIdUnknown(request, answer)) {
+      OrderId.appendOrderId(scratchText, answer.orderDay, request.account, request.accountText, request.getOrderClOrdId());
+    } else {
+      scratchText.appendText(OrderId.NONE);
+    }
+    getFields().addText(FIX44Tags.OrderID, scratchText);
   }
 
-  /** A cancel's own date may be that of a later order with the same ClOrdID. */
-  private static boolean isOrderDayUnknown(FixRequest request, FixAnswer answer) {
-    return answer.isOrderExpired && request.type == RequestType.CANCEL && request.orderDay == 0;
+  /** The cluster keeps no ID as text, and the request's own date may be that of another order. */
+  private static boolean isOrderIdUnknown(FixRequest request, FixAnswer answer) {
+    return answer.isNamedByReplace || (answer.isAccepted() && answer.isStatusUnknown) || (answer.isOrderExpired && (request.type.changesOrder() || answer.reason == Reason.POSSIBLE_DUPLICATE));
   }
 
   void addExecId(FixAnswer answer) {
@@ -107,6 +109,12 @@ final class ReportBuilder {
     getFields().addCharacter(FIX44Tags.Side, request.side);
     addDecimal(FIX44Tags.OrderQty, request.quantity);
     addDecimal(FIX44Tags.Price, request.price);
+    if (request.orderType.contentEquals("1")) {
+      getFields().addCharacter(FIX44Tags.OrdType, OrdTypeValues.Market);
+    }
+    if (request.type == RequestType.ORDER && (request.timeInForce.contentEquals("1") || request.timeInForce.contentEquals("3"))) {
+      getFields().addText(FIX44Tags.TimeInForce, request.timeInForce);
+    }
   }
 
   /** Omits a malformed {@code text}, for which a validating engine would discard the report. */
@@ -133,20 +141,48 @@ final class ReportBuilder {
   /**
    * Describes the order that the report names. The cluster keeps its fields only while it is open.
    */
-  void addRecordedOrder(FixRequest request, @Nullable OrderState order) {
+  void addRecordedOrder(FixRequest request, FixAnswer answer) {
+    OrderState order = answer.order;
     if (order == null) {
       addRequestedOrder(request);
     } else if (order.symbol() == null) {
       addUndisclosedOrder();
     } else {
       getFields().addText(FIX44Tags.Symbol, order.symbol());
-      getFields()
-          .addCharacter(
-              FIX44Tags.Side, order.side() == Side.BUY ? SideValues.Buy : SideValues.Sell);
-      if (order.hasFillTotals()) {
-        getFields().addNumber(FIX44Tags.OrderQty, order.openQuantity() + order.filledQuantity());
+      getFields().addCharacter(FIX44Tags.Side, FixCodes.getSideCode(Objects.requireNonNullElse(order.side(), Side.NULL_VAL)));
+      addTerms(answer);
+      if (order.timeInForce() != null) {
+        getFields().addCharacter(FIX44Tags.TimeInForce, FixCodes.getTimeInForceCode(order.timeInForce()));
       }
-      getFields().addText(FIX44Tags.Price, Money.format(order.price()));
+    }
+  }
+
+  /** Describes the order of an accepted cancel or replace, whose symbol and side have matched. */
+  void addChangedOrder(FixRequest request, FixAnswer answer) {
+    getFields().addText(FIX44Tags.Symbol, request.symbol);
+    getFields().addCharacter(FIX44Tags.Side, request.side);
+    addTerms(answer);
+  }
+
+  /** Adds OrderQty(38) and any limit. */
+  private void addTerms(FixAnswer answer) {
+    if (answer.filledQuantity == 0) {
+      addQuantity(FIX44Tags.OrderQty, answer.openQuantity);
+    } else if (answer.filledQuantity != Result.NOT_STORED) {
+      addDecimal(FIX44Tags.OrderQty, Quantities.toDecimal(answer.openQuantity).add(Quantities.toDecimal(answer.filledQuantity)));
+    }
+    if (answer.price < 0) {
+      getFields().addText(FIX44Tags.Price, Prices.format(answer.price));
+    } else if (answer.price > 0) {
+      getFields().addText(FIX44Tags.Price, scratchText.clear().appendDecimal(answer.price, Money.DECIMALS));
+    }
+  }
+
+  private void addQuantity(int tag, long quantity) {
+    if (quantity < 0) {
+      getFields().addText(tag, Quantities.format(quantity));
+    } else {
+      getFields().addNumber(tag, quantity);
     }
   }
 
@@ -156,8 +192,7 @@ final class ReportBuilder {
   }
 
   void addRecordedQuantities(FixAnswer answer) {
-    getFields()
-        .addNumber(FIX44Tags.LeavesQty, answer.order == null ? 0 : answer.order.openQuantity());
+    addQuantity(FIX44Tags.LeavesQty, answer.openQuantity);
     if (answer.order != null && !answer.order.hasOpenQuantity()) {
       placeholderNames.appendText(" LeavesQty(151)");
     }
@@ -168,19 +203,18 @@ final class ReportBuilder {
     if (answer.filledQuantity == Result.NOT_STORED) {
       placeholderNames.appendText(" CumQty(14) AvgPx(6)");
     }
-    if (answer.filledQuantity <= 0) {
+    if (answer.filledQuantity == 0 || answer.filledQuantity == Result.NOT_STORED) {
       getFields().addNumber(FIX44Tags.CumQty, 0);
       getFields().addNumber(FIX44Tags.AvgPx, 0);
       return;
     }
-    BigDecimal averagePrice =
-        Money.toDecimal(answer.filledValue)
-            .divide(
-                BigDecimal.valueOf(answer.filledQuantity),
-                AVERAGE_PRICE_DECIMALS,
-                RoundingMode.HALF_EVEN);
-    getFields().addNumber(FIX44Tags.CumQty, answer.filledQuantity);
-    getFields().addText(FIX44Tags.AvgPx, averagePrice.stripTrailingZeros().toPlainString());
+    BigDecimal filledQuantity = Quantities.toDecimal(answer.filledQuantity);
+    addDecimal(FIX44Tags.CumQty, filledQuantity);
+    addDecimal(FIX44Tags.AvgPx, Prices.toDecimal(answer.filledValue).divide(filledQuantity, AVERAGE_PRICE_DECIMALS, RoundingMode.HALF_EVEN));
+  }
+
+  private void addDecimal(int tag, BigDecimal number) {
+    getFields().addText(tag, number.stripTrailingZeros().toPlainString());
   }
 
   /** Adds Text(58), after the quantities. {@code cause} may be empty. */

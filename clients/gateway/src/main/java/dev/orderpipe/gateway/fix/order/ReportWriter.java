@@ -14,6 +14,8 @@ import dev.orderpipe.gateway.fix.codec.InboundMessage;
 import dev.orderpipe.gateway.fix.session.PendingRequest;
 import dev.orderpipe.gateway.fix.session.SessionOutput;
 import dev.orderpipe.protocol.OrderStatus;
+import dev.orderpipe.protocol.Prices;
+import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.Reason;
 import java.util.Locale;
 import java.util.Objects;
@@ -35,7 +37,7 @@ final class ReportWriter {
         message.getUnsignedLong(FIX44Tags.MsgSeqNum),
         message.getTypeText().toString(),
         BusinessRejectReasonValues.UnsupportedMessageType);
-    report.getFields().addText(FIX44Tags.Text, "unsupported MsgType(35); supported: D, F, H, q");
+    report.getFields().addText(FIX44Tags.Text, "unsupported MsgType(35); supported: D, F, G, H, q");
     output.sendMessage();
   }
 
@@ -53,7 +55,7 @@ final class ReportWriter {
       report.addExplanation(describeUnstoredQuantities(Objects.requireNonNull(answer.order)));
     } else {
       buildAcceptance(request, answer);
-      report.addExplanation(request.type == RequestType.STATUS_QUERY ? getStatusCause(answer) : "");
+      report.addExplanation(getAcceptanceText(request, answer));
     }
     output.sendMessage();
   }
@@ -65,7 +67,14 @@ final class ReportWriter {
     }
     switch (request.type) {
       case ORDER -> buildExecutionReport(request, answer, OrdStatusValues.New, request.quantity);
-      case CANCEL -> buildExecutionReport(request, answer, OrdStatusValues.Canceled, ZERO);
+      case CANCEL -> {
+        if (answer.reason == Reason.PENDING) {
+          buildChangeReport(request, answer, ExecTypeValues.PendingCancel);
+        } else {
+          buildExecutionReport(request, answer, OrdStatusValues.Canceled, ZERO);
+        }
+      }
+      case REPLACE -> buildChangeReport(request, answer, answer.reason == Reason.PENDING ? ExecTypeValues.PendingReplace : ExecTypeValues.Replaced);
       case MASS_CANCEL -> buildMassCancelReport(request, answer);
       case STATUS_QUERY -> buildStatusReport(request, answer);
     }
@@ -75,20 +84,42 @@ final class ReportWriter {
   private static boolean isSuperseded(FixRequest request, FixAnswer answer) {
     OrderStatus status = answer.order == null ? null : answer.order.status();
     return switch (request.type) {
-      case ORDER -> answer.isOrderExpired || (status != null && status != OrderStatus.OPEN);
-      case CANCEL -> status == OrderStatus.FILLED;
+      case ORDER -> answer.isOrderExpired || (status != null && !(status == OrderStatus.OPEN && (Objects.requireNonNull(answer.order).decimalPrice().signum() == 0 || hasRequestedTerms(request, answer.order))));
+      case CANCEL -> answer.reason == Reason.PENDING ? answer.isDuplicate && status != OrderStatus.PENDING_CANCEL : status == OrderStatus.FILLED;
+      case REPLACE -> answer.isDuplicate && (answer.reason == Reason.PENDING ? status != OrderStatus.PENDING_REPLACE : !hasRequestedTerms(request, answer.order));
       case MASS_CANCEL, STATUS_QUERY -> false;
     };
+  }
+
+  private static boolean hasRequestedTerms(FixRequest request, @Nullable OrderState order) {
+    return order != null
+        && (order.status() == OrderStatus.OPEN || order.status() == OrderStatus.PARTIALLY_FILLED)
+        && order.hasFillTotals()
+        && order.decimalPrice().compareTo(Prices.toDecimal(Prices.parse(request.price))) == 0
+        && order.decimalOpenQuantity().add(order.decimalFilledQuantity()).compareTo(Quantities.toDecimal(Quantities.parse(request.quantity))) == 0;
+  }
+
+  /** While a cancel or a replace is pending, its report has the order's earlier terms. */
+  private void buildChangeReport(FixRequest request, FixAnswer answer, char execType) {
+    report.beginReport(FIX44MsgTypes.ExecutionReport, answer.isDuplicate);
+    report.addRequestIds(request);
+    report.addOrderId(request, answer, /* orderExists= */ true);
+    report.addExecId(answer);
+    report.addStatus(execType, execType == ExecTypeValues.Replaced ? FixCodes.getReplacedStatus(answer) : execType);
+    report.addChangedOrder(request, answer);
+    report.addRecordedQuantities(answer);
   }
 
   private void buildCurrentStateReport(FixRequest request, FixAnswer answer) {
     beginOrderReport(FIX44MsgTypes.ExecutionReport, request, answer);
     report.addExecId(answer);
     report.addStatus(ExecTypeValues.OrderStatus, FixCodes.getOrderStatus(answer));
-    if (request.type == RequestType.ORDER) {
-      report.addRequestedOrder(request);
-    } else {
+    if (request.type == RequestType.ORDER && (answer.order == null || !answer.order.status().isOpen() || answer.order.symbol() == null)) {
+ report.addRequestedOrder(request);
+    } else if (answer.order == null) {
       report.addUndisclosedOrder();
+    } else {
+      report.addRecordedOrder(request, answer);
     }
     report.addRecordedQuantities(answer);
   }
@@ -96,7 +127,7 @@ final class ReportWriter {
   private void buildRejection(FixRequest request, FixAnswer answer) {
     switch (request.type) {
       case ORDER -> buildOrderReject(request, answer);
-      case CANCEL -> buildCancelReject(request, answer);
+      case CANCEL, REPLACE -> buildCancelReject(request, answer);
       case MASS_CANCEL -> buildMassCancelReport(request, answer);
       case STATUS_QUERY -> buildRequestReject(request, answer);
     }
@@ -110,6 +141,7 @@ final class ReportWriter {
     switch (request.type) {
       case ORDER -> buildExecutionReport(request, answer, OrdStatusValues.PendingNew, ZERO);
       case CANCEL -> buildExecutionReport(request, answer, OrdStatusValues.PendingCancel, ZERO);
+ case REPLACE -> buildExecutionReport(request, answer, OrdStatusValues.PendingReplace, ZERO);
       case MASS_CANCEL, STATUS_QUERY -> buildRequestReject(request, answer);
     }
   }
@@ -137,7 +169,7 @@ final class ReportWriter {
     beginOrderReport(FIX44MsgTypes.ExecutionReport, request, answer);
     report.addExecId(answer);
     report.addStatus(ExecTypeValues.Rejected, FixCodes.getOrderStatus(answer));
-    report.addRecordedOrder(request, answer.order);
+    report.addRecordedOrder(request, answer);
     report.addRecordedQuantities(answer);
     report.getFields().addNumber(FIX44Tags.OrdRejReason, FixCodes.getOrderRejectReason(answer));
   }
@@ -147,7 +179,7 @@ final class ReportWriter {
     report.getFields().addCharacter(FIX44Tags.OrdStatus, FixCodes.getOrderStatus(answer));
     report
         .getFields()
-        .addCharacter(FIX44Tags.CxlRejResponseTo, CxlRejResponseToValues.OrderCancelRequest);
+        .addCharacter(FIX44Tags.CxlRejResponseTo, request.type == RequestType.CANCEL ? CxlRejResponseToValues.OrderCancelRequest : CxlRejResponseToValues.OrderCancelReplaceRequest);
     report.getFields().addNumber(FIX44Tags.CxlRejReason, FixCodes.getCancelRejectReason(answer));
   }
 
@@ -155,7 +187,7 @@ final class ReportWriter {
     beginOrderReport(FIX44MsgTypes.ExecutionReport, request, answer);
     report.getFields().addNumber(FIX44Tags.ExecID, 0);
     report.addStatus(ExecTypeValues.OrderStatus, FixCodes.getOrderStatus(answer));
-    report.addRecordedOrder(request, answer.order);
+    report.addRecordedOrder(request, answer);
     report.addRecordedQuantities(answer);
     if (answer.order == null) {
       report.getFields().addNumber(FIX44Tags.OrdRejReason, OrdRejReasonValues.UnknownOrder);
@@ -172,13 +204,23 @@ final class ReportWriter {
   private static String describeUnstoredQuantities(OrderState order) {
     return "status: "
         + order.status().name().toLowerCase(Locale.ROOT)
-        + (order.openQuantity() > 0 ? "; open quantity: " + order.openQuantity() : "")
+        + (order.decimalOpenQuantity().signum() > 0 ? "; open quantity: " + order.decimalOpenQuantity() : "")
         + "; not stored:"
         + (order.hasOpenQuantity() ? "" : " LeavesQty(151)")
         + (order.hasFillTotals() ? "" : " CumQty(14) AvgPx(6)");
   }
 
-  private static String getStatusCause(FixAnswer answer) {
+  private static String getAcceptanceText(FixRequest request, FixAnswer answer) {
+    if (answer.isStatusUnknown) {
+      return "this ClOrdID no longer names the order, so ask for its status with its OrderID(37)";
+    }
+    if (request.type != RequestType.STATUS_QUERY) {
+      boolean isPending = answer.reason == Reason.PENDING && !isSuperseded(request, answer);
+      if (request.type == RequestType.REPLACE && !request.timeInForce.isEmpty()) {
+        return (isPending ? "pending; " : "") + "the order keeps its TimeInForce(59)";
+      }
+      return isPending ? "pending" : "";
+    }
     if (answer.order == null) {
       return Reason.NOT_FOUND.toString();
     }

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 enum RequestType {
   ORDER(FIX44MsgTypes.NewOrderSingle),
   CANCEL(FIX44MsgTypes.OrderCancelRequest),
-  MASS_CANCEL(FIX44MsgTypes.OrderMassCancelRequest),
+  REPLACE(FIX44MsgTypes.OrderCancelReplaceRequest),
+ MASS_CANCEL(FIX44MsgTypes.OrderMassCancelRequest),
   STATUS_QUERY(FIX44MsgTypes.OrderStatusRequest);
 
   private static final RequestType[] ALL = values();
@@ -20,7 +21,17 @@ enum RequestType {
 
   /** Returns whether the message is about an earlier order, and so may have an OrderID(37). */
   boolean namesOrder() {
-    return this == CANCEL || this == STATUS_QUERY;
+    return changesOrder() || this == STATUS_QUERY;
+  }
+
+  /** Returns whether the message has an OrigClOrdID(41). */
+  boolean changesOrder() {
+    return this == CANCEL || this == REPLACE;
+  }
+
+  /** Returns whether the message sets a quantity and a price, so the audit must have its row. */
+  boolean setsTerms() {
+    return this == ORDER || this == REPLACE;
   }
 
   static @Nullable RequestType findType(char messageType) {

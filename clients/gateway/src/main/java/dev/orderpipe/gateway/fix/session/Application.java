@@ -1,6 +1,7 @@
 package dev.orderpipe.gateway.fix.session;
 
 import dev.orderpipe.gateway.auth.Client;
+import dev.orderpipe.gateway.fix.codec.FieldException;
 import dev.orderpipe.gateway.fix.codec.InboundMessage;
 
 /** Receives the application messages of all sessions, each session's in sequence. */
@@ -13,4 +14,7 @@ public interface Application {
    */
   void onMessage(
       InboundMessage message, Client client, PendingRequest request, SessionOutput output);
+
+  /** Called after a message has got a session-level Reject, which any type of message can. */
+  void onRejectedMessage(InboundMessage message, Client client, FieldException error);
 }

@@ -1,5 +1,6 @@
 package dev.orderpipe.gateway.fix.warmup;
 
+import dev.orderpipe.client.GatewayRejection;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.client.TradingCalendar;
@@ -44,6 +45,11 @@ final class AcceptingPipeline implements Pipeline {
   public @Nullable Reason submitRequest(Request request, Listener listener) {
     listeners.add(listener);
     return null;
+  }
+
+  @Override
+  public void recordRejection(GatewayRejection rejection) {
+    throw new IllegalStateException("a warm-up order was rejected: " + rejection.cause());
   }
 
   @Override

@@ -9,7 +9,7 @@ groups:
         annotations:
           summary: The monitor does not answer, so no other alert can fire
       - alert: OrderpipePartitionUnavailable
-        expr: orderpipe_partition_available == 0
+        expr: orderpipe_partition_available == 0 unless on (partition) orderpipe_partition_state{state="standby"} == 1
         for: 10s
         labels: {severity: critical}
         annotations:
@@ -21,7 +21,7 @@ groups:
         annotations:
           summary: The monitor has no current answers from a majority, so the nodes are down or it is cut off
       - alert: OrderpipeAllOrdersRejected
-        expr: orderpipe_partition_state{state=~"halted|order_limit"} == 1
+        expr: orderpipe_partition_state{state=~"halted|order_limit|reconciling"} == 1
         labels: {severity: critical}
         annotations:
           summary: Partition {{ $labels.partition }} rejects all new orders ({{ $labels.state }})
@@ -93,6 +93,40 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Partition {{ $labels.partition }} has used over 80% of a limit, which `orderpipe status` names
+      # One restarted replica counts again what it replays, so these two need a second one.
+      - alert: OrderpipeLateFill
+        expr: count by (partition) (increase(orderpipe_reply_decisions_total{reason="late_fill"}[15m]) > 0) > 1
+        labels: {severity: warning}
+        annotations:
+          summary: Partition {{ $labels.partition }} has had a fill of an order that was not open, so reconcile the audit's late_fill rows
+      - alert: OrderpipeOverfill
+        expr: count by (partition) (increase(orderpipe_reply_decisions_total{reason="overfill"}[15m]) > 0) > 1
+        labels: {severity: critical}
+        annotations:
+          summary: Partition {{ $labels.partition }} has had a fill beyond its order, so reconcile the audit's overfill rows
+      - alert: OrderpipeStalePrices
+        expr: max by (partition) (orderpipe_risk_stale_prices) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Partition {{ $labels.partition }} has {{ $value }} stale reference prices, whose market orders are rejected
+      - alert: OrderpipeAccountsBeyondLimit
+        expr: max by (partition) (orderpipe_risk_accounts_over_limit) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: In {{ $value }} accounts of partition {{ $labels.partition }}, the exposure exceeds the balance, as `orderpipe accounts` shows
+      - alert: OrderpipeStandbyLagging
+        expr: max by (partition) (orderpipe_site_standby_lag_milliseconds) > 5000
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: The standby of partition {{ $labels.partition }} is over 5 s behind
+      - alert: OrderpipeStandbyBroken
+        expr: orderpipe_site_standby_diverged == 1 or orderpipe_site_standby_has_gap == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The standby of partition {{ $labels.partition }} can no longer follow its primary
       - alert: OrderpipeCheckpointsFailing
         expr: increase(orderpipe_replica_failed_checkpoints_total[15m]) > 0
         labels: {severity: warning}
@@ -163,6 +197,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Gateway {{ $labels.instance }} lacks disk space, so it keeps fewer FIX reports
+      - alert: OrderpipeGatewayOmitsAuditRows
+        expr: increase(orderpipe_gateway_omitted_audit_rows_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Gateway {{ $labels.instance }} has rejected so many orders that the audit has only their number
       - alert: OrderpipeGatewayLostReports
         expr: increase(orderpipe_gateway_fix_lost_messages_total[15m]) > 0
         labels: {severity: warning}

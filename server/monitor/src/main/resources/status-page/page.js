@@ -6,6 +6,7 @@ const CHART_DURATION_MS = 120_000;
 const MAX_DATA_AGE_MS = 30_000;
 const TARGET_P99_MS = 3;
 const HEALTH_LEVELS = ["failed", "unknown", "degraded", "good"];
+const FLAGGED_REASONS = ["late_fill", "overfill"];
 
 const samples = [];
 let cluster;
@@ -140,6 +141,28 @@ function createEventItem(event) {
   return createElement("li", {}, time, event.text);
 }
 
+function createCount(label, value, isFlagged = false) {
+  const figure = createElement("strong", {}, value.toLocaleString("en"));
+  return createElement("li", { className: isFlagged ? "degraded" : "" }, `${label} `, figure);
+}
+
+function renderTrading(trading) {
+  const counts = trading && [
+    createCount("Venue confirmation", trading.venueConfirmation ? "on" : "off"),
+    createCount("Open orders", trading.openOrders),
+    createCount("Positions", trading.positions),
+    createCount("Listed instruments", trading.listedInstruments),
+    createCount("Stale prices", trading.stalePrices, trading.stalePrices > 0),
+    createCount("Accounts beyond their limit", trading.accountsOverLimit, trading.accountsOverLimit > 0),
+  ];
+  getElement("trading").replaceChildren(...(counts ?? [createElement("li", {}, "unknown")]));
+  getElement("decisions").replaceChildren(
+    ...Object.entries(trading?.decisionCounts ?? {}).map(([reason, count]) =>
+      createCount(reason, count, FLAGGED_REASONS.includes(reason)),
+    ),
+  );
+}
+
 function renderCluster() {
   const getRank = (partition) => HEALTH_LEVELS.indexOf(getPartitionHealth(partition));
   const partitions = cluster.partitions.toSorted((left, right) => getRank(left) - getRank(right));
@@ -155,6 +178,7 @@ function renderCluster() {
   getElement("pipeline").replaceChildren(
     ...groups.map(([role, nodes]) => createGroup(role, nodes, selected)),
   );
+  renderTrading(selected.trading);
   getElement("events").replaceChildren(...cluster.events.map(createEventItem));
 }
 

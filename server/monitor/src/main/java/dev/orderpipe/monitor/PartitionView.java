@@ -5,6 +5,7 @@ import dev.orderpipe.node.status.PartitionStatus;
 import dev.orderpipe.node.status.ServiceState;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One partition at one poll, with its traffic since the previous poll. */
 record PartitionView(
@@ -13,6 +14,7 @@ record PartitionView(
     boolean available,
     String description,
     ReplyTraffic traffic,
+ @Nullable TradingView trading,
     List<NodeView> nodes) {
   static PartitionView of(
       PartitionStatus status,
@@ -25,6 +27,7 @@ record PartitionView(
         status.state().isAvailable(),
         status.describeState(),
         ReplyTraffic.between(previous, current, interval),
+ TradingView.of(current),
         current.stream().map(node -> NodeView.of(node, current)).toList());
   }
 }

@@ -54,6 +54,10 @@ record ReplyTraffic(long rate, long acceptedRate, long rejectedRate, @Nullable L
         findP99Micros(increases));
   }
 
+  static String getDecisionMetric(Reason reason) {
+    return "reply_decisions_total{reason=\"" + reason + "\"}";
+  }
+
   private static boolean isActiveReplyReplica(NodeSummary node) {
     return node.node().id().role() == Role.REPLY && node.isServing();
   }
@@ -70,7 +74,7 @@ record ReplyTraffic(long rate, long acceptedRate, long rejectedRate, @Nullable L
         .filter(reason -> reason.outcome() == outcome)
         .mapToLong(
             reason ->
-                increases.getOrDefault("reply_decisions_total{reason=\"" + reason + "\"}", 0L))
+                increases.getOrDefault(getDecisionMetric(reason), 0L))
         .sum();
   }
 

@@ -21,6 +21,9 @@ final class ReplyCounters {
   ReplyCounters(Metrics metrics) {
     this.metrics = metrics;
     metricsByCode[DUPLICATE] = metrics.register("reply_duplicates_total");
+    // An alert sees the first increase of a counter only if that was exported at 0.
+    getMetric(Reason.LATE_FILL.code());
+    getMetric(Reason.OVERFILL.code());
   }
 
   /** {@code code} is a reason's, or {@link #DUPLICATE}. */
@@ -35,14 +38,19 @@ final class ReplyCounters {
     unpublishedCodes &= ~(1L << Reason.NOT_FOUND.code());
     for (; unpublishedCodes != 0; unpublishedCodes &= unpublishedCodes - 1) {
       int code = Long.numberOfTrailingZeros(unpublishedCodes);
-      AtomicLong metric = metricsByCode[code];
-      if (metric == null) {
-        Reason reason = Reason.fromCode((byte) code);
-        metric = metrics.register("reply_decisions_total{reason=\"" + reason + "\"}");
-        metricsByCode[code] = metric;
-      }
+      AtomicLong metric = getMetric(code);
       metric.setRelease(metric.getPlain() + unpublishedCounts[code]);
       unpublishedCounts[code] = 0;
     }
+  }
+
+  private AtomicLong getMetric(int code) {
+    AtomicLong metric = metricsByCode[code];
+    if (metric == null) {
+      Reason reason = Reason.fromCode((byte) code);
+      metric = metrics.register("reply_decisions_total{reason=\"" + reason + "\"}");
+      metricsByCode[code] = metric;
+    }
+    return metric;
   }
 }

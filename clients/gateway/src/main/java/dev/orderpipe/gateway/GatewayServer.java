@@ -65,6 +65,7 @@ public final class GatewayServer implements Closeable {
 
   private static final Logger LOG = LoggerFactory.getLogger(GatewayServer.class);
   private static final Duration CLUSTER_TIMEOUT = Duration.ofSeconds(60);
+
   /** How long a stopping gateway serves on, until the audit has the orders that it rejected. */
   private static final Duration AUDIT_DRAIN_TIMEOUT = Duration.ofSeconds(10);
 
@@ -102,7 +103,7 @@ public final class GatewayServer implements Closeable {
       Executors.newSingleThreadExecutor(createThreadFactory("authenticate"));
 
   private @Nullable Consumer<DataLoss> dataLossHandler;
- private volatile boolean isStopRequested;
+  private volatile boolean isStopRequested;
 
   public GatewayServer() throws IOException {
     resources.push(environment::close);
@@ -133,7 +134,8 @@ public final class GatewayServer implements Closeable {
     if (dataLossHandler != null) {
       dispatcher.setDataLossHandler(dataLossHandler);
     }
-    awaitCluster(dispatcher); agents.add(dispatcher);
+    awaitCluster(dispatcher);
+    agents.add(dispatcher);
     ClientReloader clients = startReloading(frontEnds);
     addMetrics(dispatcher);
     if (httpListener != null || metricsListener != null) {
@@ -162,7 +164,9 @@ public final class GatewayServer implements Closeable {
       ioThreads.forEach(IoThread::checkRunning);
     }
     long deadlineNs = clock.getMonotonicNs() + AUDIT_DRAIN_TIMEOUT.toNanos();
-    while (dispatcher.hasPendingRejections() && dispatcher.findRefusalReason() == null && clock.getMonotonicNs() < deadlineNs) {
+    while (dispatcher.hasPendingRejections()
+        && dispatcher.findRefusalReason() == null
+        && clock.getMonotonicNs() < deadlineNs) {
       environment.runCycle(cycle);
     }
     return dispatcher.findStopCause();
@@ -278,7 +282,10 @@ public final class GatewayServer implements Closeable {
         "available",
         "1 while every partition accepts this gateway's orders.",
         () -> dispatcher.findRefusalReason() == null ? 1 : 0);
-    metrics.addMetric("omitted_audit_rows_total", "Orders that the gateway rejected, of which the audit has only the number.", dispatcher::getOmittedRejectionCount);
+    metrics.addMetric(
+        "omitted_audit_rows_total",
+        "Orders that the gateway rejected, of which the audit has only the number.",
+        dispatcher::getOmittedRejectionCount);
     metrics.addMetric("connections", "Open FIX and HTTP connections.", limit::getCount);
     metrics.addMetric("max_connections", "The limit on connections.", limit::getMaxCount);
     metrics.addMetric(

@@ -15,7 +15,8 @@ public final class LibraryInternals {
 
   public static void setChangedOrder(Result result, OrderState order) {
     result.setFillTotals(order.packedFilledQuantity(), order.packedFilledValue());
-    result.setOrderVersion(order.packedOpenQuantity(), order.packedPrice(), order.isNamedByReplace());
+    result.setOrderVersion(
+        order.packedOpenQuantity(), order.packedPrice(), order.isNamedByReplace());
   }
 
   public static void setPositions(Result result, Page<Position> positions) {

@@ -31,14 +31,16 @@ public final class AccountExport {
   private final CSVPrinter accountOutput;
   private final @Nullable CSVPrinter positionOutput;
 
-  private AccountExport(Cluster cluster, CSVPrinter accountOutput, @Nullable CSVPrinter positionOutput) {
+  private AccountExport(
+      Cluster cluster, CSVPrinter accountOutput, @Nullable CSVPrinter positionOutput) {
     this.cluster = cluster;
     this.accountOutput = accountOutput;
     this.positionOutput = positionOutput;
   }
 
   /** Includes every decision that precedes the call. The files are opened only on success. */
-  public static List<Summary> writeAccounts(Cluster cluster, Path file, @Nullable Path positionFile) throws IOException {
+  public static List<Summary> writeAccounts(Cluster cluster, Path file, @Nullable Path positionFile)
+      throws IOException {
     List<Long> requiredSequences = LivePartition.fetchRequiredSequences(cluster);
     List<Summary> summaries = new ArrayList<>();
     Path workDirectory = Files.createTempDirectory("orderpipe-accounts-");
@@ -49,7 +51,8 @@ public final class AccountExport {
           CSVPrinter positions = Exports.CSV_FORMAT.print(Files.newBufferedWriter(positionRows))) {
         accounts.printRecord(AccountRows.ACCOUNT_HEADER);
         positions.printRecord(AccountRows.POSITION_HEADER);
-        AccountExport export = new AccountExport(cluster, accounts, positionFile == null ? null : positions);
+        AccountExport export =
+            new AccountExport(cluster, accounts, positionFile == null ? null : positions);
         for (int partition = 0; partition < requiredSequences.size(); partition++) {
           Path snapshot = workDirectory.resolve("snapshot");
           summaries.add(
@@ -79,13 +82,17 @@ public final class AccountExport {
                 source.fetchSnapshot(Role.RISK, newest, snapshots);
                 return newest;
               });
-      AccountRows rows = new AccountRows(partition, point.getSequence(), accountOutput, positionOutput);
+      AccountRows rows =
+          new AccountRows(partition, point.getSequence(), accountOutput, positionOutput);
       try (OfflineStage risk =
           new OfflineStage(Role.RISK, disk, StorageSettings.createDefault(0))) {
         risk.loadCheckpoint(OfflineStage.getCheckpointId(point.getCheckpoint(), Role.RISK));
         ((RiskStateMachine) risk.getMachine()).forEachAccount(rows);
       }
-      return new Summary(partition, point.getSequence(), rows.writeRows(point.getAccountCount(), cluster.config().getPartitionCount()));
+      return new Summary(
+          partition,
+          point.getSequence(),
+          rows.writeRows(point.getAccountCount(), cluster.config().getPartitionCount()));
     }
   }
 

@@ -18,16 +18,38 @@ import java.util.Map;
 import org.apache.commons.csv.CSVPrinter;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of one partition's accounts and positions, which it collects as an {@link AccountVisitor}. */
+/**
+ * The rows of one partition's accounts and positions, which it collects as an {@link
+ * AccountVisitor}.
+ */
 final class AccountRows implements AccountVisitor {
-  static final List<String> ACCOUNT_HEADER = List.of("account", "balance", "exposure", "open_orders", "filled_exposure", "partition", "sequence", "account_type", "account_status");
-  static final List<String> POSITION_HEADER = List.of("account", "symbol", "side", "quantity", "collateral", "partition", "sequence");
+  static final List<String> ACCOUNT_HEADER =
+      List.of(
+          "account",
+          "balance",
+          "exposure",
+          "open_orders",
+          "filled_exposure",
+          "partition",
+          "sequence",
+          "account_type",
+          "account_status");
+  static final List<String> POSITION_HEADER =
+      List.of("account", "symbol", "side", "quantity", "collateral", "partition", "sequence");
 
   private record Position(String symbol, boolean isShort, long quantity, long collateral) {}
 
-  private record State(AccountType type, AccountStatus status, long balance, long exposure, long filledExposure, long openOrderCount, List<Position> positions) {}
+  private record State(
+      AccountType type,
+      AccountStatus status,
+      long balance,
+      long exposure,
+      long filledExposure,
+      long openOrderCount,
+      List<Position> positions) {}
 
-  private static final State UNUSED = new State(AccountType.CREDIT, AccountStatus.ACTIVE, 0, 0, 0, 0, List.of());
+  private static final State UNUSED =
+      new State(AccountType.CREDIT, AccountStatus.ACTIVE, 0, 0, 0, 0, List.of());
 
   private final Map<Long, State> statesByNumber = new HashMap<>();
   private final List<Map.Entry<String, State>> namedStates = new ArrayList<>();
@@ -38,7 +60,8 @@ final class AccountRows implements AccountVisitor {
   private final @Nullable CSVPrinter positionOutput;
   private State lastState = UNUSED;
 
-  AccountRows(int partition, long sequence, CSVPrinter accountOutput, @Nullable CSVPrinter positionOutput) {
+  AccountRows(
+      int partition, long sequence, CSVPrinter accountOutput, @Nullable CSVPrinter positionOutput) {
     this.partition = partition;
     this.sequence = sequence;
     this.accountOutput = accountOutput;
@@ -46,8 +69,17 @@ final class AccountRows implements AccountVisitor {
   }
 
   @Override
-  public void visitAccount(long account, AccountType type, AccountStatus status, long balance, long exposure, long filledExposure, long openOrderCount) {
-    lastState = new State(type, status, balance, exposure, filledExposure, openOrderCount, new ArrayList<>());
+  public void visitAccount(
+      long account,
+      AccountType type,
+      AccountStatus status,
+      long balance,
+      long exposure,
+      long filledExposure,
+      long openOrderCount) {
+    lastState =
+        new State(
+            type, status, balance, exposure, filledExposure, openOrderCount, new ArrayList<>());
     if (AccountIds.isNamed(account)) {
       namedStates.add(Map.entry(AccountIds.format(account), lastState));
     } else {
@@ -62,7 +94,10 @@ final class AccountRows implements AccountVisitor {
     }
   }
 
-  /** Writes the partition's numbers up to {@code maxNumber}, and then its names. Returns their count. */
+  /**
+   * Writes the partition's numbers up to {@code maxNumber}, and then its names. Returns their
+   * count.
+   */
   long writeRows(long maxNumber, int partitionCount) throws IOException {
     long rowCount = namedStates.size();
     for (long account = 1; account <= maxNumber; account++) {
@@ -79,14 +114,29 @@ final class AccountRows implements AccountVisitor {
   }
 
   private void writeAccount(String account, State state) throws IOException {
-    accountOutput.printRecord(account, Money.format(state.balance), Money.format(state.exposure), state.openOrderCount, Money.format(state.filledExposure), partition, sequence,
-        state.type.name().toLowerCase(Locale.ROOT), state.status.name().toLowerCase(Locale.ROOT));
+    accountOutput.printRecord(
+        account,
+        Money.format(state.balance),
+        Money.format(state.exposure),
+        state.openOrderCount,
+        Money.format(state.filledExposure),
+        partition,
+        sequence,
+        state.type.name().toLowerCase(Locale.ROOT),
+        state.status.name().toLowerCase(Locale.ROOT));
     if (positionOutput == null || state.positions.isEmpty()) {
       return;
     }
     state.positions.sort(Comparator.comparing(Position::symbol).thenComparing(Position::isShort));
     for (Position position : state.positions) {
-      positionOutput.printRecord(account, spreadsheet.protectText(position.symbol), position.isShort ? "sell_short" : "buy", Quantities.format(position.quantity), Money.format(position.collateral), partition, sequence);
+      positionOutput.printRecord(
+          account,
+          spreadsheet.protectText(position.symbol),
+          position.isShort ? "sell_short" : "buy",
+          Quantities.format(position.quantity),
+          Money.format(position.collateral),
+          partition,
+          sequence);
     }
   }
 }

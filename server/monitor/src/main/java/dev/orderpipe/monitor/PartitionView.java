@@ -14,7 +14,7 @@ record PartitionView(
     boolean available,
     String description,
     ReplyTraffic traffic,
- @Nullable TradingView trading,
+    @Nullable TradingView trading,
     List<NodeView> nodes) {
   static PartitionView of(
       PartitionStatus status,
@@ -27,7 +27,7 @@ record PartitionView(
         status.state().isAvailable(),
         status.describeState(),
         ReplyTraffic.between(previous, current, interval),
- TradingView.of(current),
+        TradingView.of(current),
         current.stream().map(node -> NodeView.of(node, current)).toList());
   }
 }

@@ -72,9 +72,7 @@ record ReplyTraffic(long rate, long acceptedRate, long rejectedRate, @Nullable L
   private static long countDecisions(Map<String, Long> increases, Outcome outcome) {
     return Stream.of(Reason.values())
         .filter(reason -> reason.outcome() == outcome)
-        .mapToLong(
-            reason ->
-                increases.getOrDefault(getDecisionMetric(reason), 0L))
+        .mapToLong(reason -> increases.getOrDefault(getDecisionMetric(reason), 0L))
         .sum();
   }
 

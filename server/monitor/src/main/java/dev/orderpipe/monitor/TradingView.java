@@ -15,7 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param decisionCounts by reason, since that reply replica started
  */
-record TradingView(boolean venueConfirmation, long listedInstruments, long openOrders, long positions, long stalePrices, long accountsOverLimit, Map<String, Long> decisionCounts) {
+record TradingView(
+    boolean venueConfirmation,
+    long listedInstruments,
+    long openOrders,
+    long positions,
+    long stalePrices,
+    long accountsOverLimit,
+    Map<String, Long> decisionCounts) {
   /** Returns null unless a risk replica and a reply replica serve. */
   static @Nullable TradingView of(List<NodeSummary> nodes) {
     NodeReport risk = findServingReport(nodes, Role.RISK);
@@ -41,6 +48,10 @@ record TradingView(boolean venueConfirmation, long listedInstruments, long openO
   }
 
   private static @Nullable NodeReport findServingReport(List<NodeSummary> nodes, Role role) {
-    return nodes.stream().filter(node -> node.node().id().role() == role && node.isServing()).findFirst().map(NodeSummary::report).orElse(null);
+    return nodes.stream()
+        .filter(node -> node.node().id().role() == role && node.isServing())
+        .findFirst()
+        .map(NodeSummary::report)
+        .orElse(null);
   }
 }

@@ -79,7 +79,8 @@ class MonitorServerTest {
     assertThat(view.at("/partitions/0/traffic"))
         .hasToString(
             "{\"rate\":1500,\"acceptedRate\":1000,\"rejectedRate\":500,\"p99Micros\":800}");
-    assertThat(view.at("/partitions/0/trading").toString()).contains("\"stalePrices\":3", "{\"ok\":2000,\"kill_switch\":1000}");
+    assertThat(view.at("/partitions/0/trading").toString())
+        .contains("\"stalePrices\":3", "{\"ok\":2000,\"kill_switch\":1000}");
     assertThat(view.get("events").findValuesAsText("text"))
         .containsExactly("the digest of p1-risk-2 differs from its group's", "p1-order-1 is down");
   }
@@ -122,8 +123,8 @@ class MonitorServerTest {
             "within the 3 ms target",
             "≤ 0.8 ms",
             "Pipeline of partition 1",
- "<li class=\"degraded\">Stale prices <strong>3<",
- "kill_switch <strong>1,000<",
+            "<li class=\"degraded\">Stale prices <strong>3<",
+            "kill_switch <strong>1,000<",
             "<strong>p1-sequencer-1</strong><span>leader</span>",
             "<strong>p1-order-1</strong><span>down</span>",
             "lag 70, digest differs",
@@ -166,7 +167,8 @@ class MonitorServerTest {
           Map.of(
               SummaryMetrics.FIRM_KILL_SWITCH,
               firmKillSwitch ? 1L : 0L,
- "risk_stale_prices", 3L,
+              "risk_stale_prices",
+              3L,
               "reply_decisions_total{reason=\"ok\"}",
               answerCount / 3 * 2,
               "reply_decisions_total{reason=\"kill_switch\"}",

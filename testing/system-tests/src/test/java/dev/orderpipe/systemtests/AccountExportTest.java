@@ -109,7 +109,8 @@ class AccountExportTest {
 
   private List<String> formatExpectedLines(long sequence) {
     List<String> lines = new ArrayList<>();
-    lines.add("account,balance,exposure,open_orders,filled_exposure,partition,sequence,account_type,account_status");
+    lines.add(
+        "account,balance,exposure,open_orders,filled_exposure,partition,sequence,account_type,account_status");
     for (int account = 1; account <= ACCOUNT_COUNT; account++) {
       Collection<Long> values = openValues.get(account).values();
       long exposure = values.stream().mapToLong(Long::longValue).sum();

@@ -142,7 +142,11 @@ class RouterTest {
               .setTradingDay(client.getCurrentDay(1)));
       long lastSequence = submitOrder(client, 1, "C", Side.BUY).getSequence();
       Router router =
-          new Router(feed, client, new DemoExchange(directory.resolve("book"), () -> client.getCurrentDay(1), System.out));
+          new Router(
+              feed,
+              client,
+              new DemoExchange(
+                  directory.resolve("book"), () -> client.getCurrentDay(1), System.out));
 
       while (feed.getPosition().sequence() < lastSequence) {
         router.routeEvents();

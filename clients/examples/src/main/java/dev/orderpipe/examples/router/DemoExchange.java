@@ -86,7 +86,13 @@ public final class DemoExchange implements Exchange {
     book.addName(order, replace.getId());
     boolean isAccepted = replace.getDecimalQuantity().compareTo(MAX_QUANTITY) <= 0;
     printAction(isAccepted ? "replaced" : "replace-rejected", order);
-    addReport(isAccepted ? Kind.REPLACE : Kind.REPLACE_REJECT, order, replace.getId(), replace.getDayForVenueEvents(), BigDecimal.ZERO, BigDecimal.ZERO);
+    addReport(
+        isAccepted ? Kind.REPLACE : Kind.REPLACE_REJECT,
+        order,
+        replace.getId(),
+        replace.getDayForVenueEvents(),
+        BigDecimal.ZERO,
+        BigDecimal.ZERO);
     if (isAccepted) {
       order.limit = replace.getDecimalPrice();
       order.openQuantity = replace.getDecimalQuantity().subtract(order.filledQuantity);
@@ -99,7 +105,9 @@ public final class DemoExchange implements Exchange {
     if (beginEvent(event)) {
       book.listOrders(order -> event.cancelsOrders(order.account, order.client))
           .forEach(order -> closeOrder("cancelled", order));
-      book.listOrders(order -> order.timeInForce != TimeInForce.GTC && event.expiresDayOrders(order.tradingDay))
+      book.listOrders(
+              order ->
+                  order.timeInForce != TimeInForce.GTC && event.expiresDayOrders(order.tradingDay))
           .forEach(order -> closeOrder("expired", order));
     }
   }
@@ -177,10 +185,27 @@ public final class DemoExchange implements Exchange {
     addReport(kind, order, order.id, order.dayForVenueEvents, BigDecimal.ZERO, BigDecimal.ZERO);
   }
 
-  private void addReport(Kind kind, Order order, String subjectId, int subjectDay, BigDecimal quantity, BigDecimal price) {
+  private void addReport(
+      Kind kind,
+      Order order,
+      String subjectId,
+      int subjectDay,
+      BigDecimal quantity,
+      BigDecimal price) {
     String id = "EXEC-" + book.lastSequence + (++reportCount == 1 ? "" : "-" + reportCount);
     book.unacknowledgedReports.add(
-        new VenueReport(kind, id, currentDay.getAsInt(), order.account, order.sequence, subjectId, subjectDay, order.symbol, order.side, quantity, price));
+        new VenueReport(
+            kind,
+            id,
+            currentDay.getAsInt(),
+            order.account,
+            order.sequence,
+            subjectId,
+            subjectDay,
+            order.symbol,
+            order.side,
+            quantity,
+            price));
   }
 
   private void printAction(String action, Order order) {

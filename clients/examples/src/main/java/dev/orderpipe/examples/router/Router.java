@@ -25,14 +25,17 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Follows one partition's feed, passes open orders to an exchange, and reports what that does with them. */
+/**
+ * Follows one partition's feed, passes open orders to an exchange, and reports what that does with
+ * them.
+ */
 public final class Router {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   private final FeedSubscriber feed;
   private final GatewayClient client;
   private final Exchange exchange;
- private boolean hasWarnedOfConfirmation;
+  private boolean hasWarnedOfConfirmation;
 
   public Router(FeedSubscriber feed, GatewayClient client, Exchange exchange) {
     this.feed = feed;
@@ -56,7 +59,9 @@ public final class Router {
         GatewayClient client = GatewayClient.connect(directory, Integer.parseInt(args[1]))) {
       FeedPosition position = feed.getPosition();
       int partition = position.partition();
-      Exchange exchange = new DemoExchange(Path.of(args[3] + ".exchange"), () -> client.getTradingDay(partition), System.out);
+      Exchange exchange =
+          new DemoExchange(
+              Path.of(args[3] + ".exchange"), () -> client.getTradingDay(partition), System.out);
       Router router = new Router(feed, client, exchange);
       while (true) {
         router.routeEvents();
@@ -92,7 +97,8 @@ public final class Router {
       rounds.computeIfAbsent(round, _ -> new ArrayList<>()).add(report);
     }
     for (List<VenueReport> round : rounds.values()) {
-      List<Result> results = submitUntilAnswered(round.stream().map(VenueReport::createRequest).toList());
+      List<Result> results =
+          submitUntilAnswered(round.stream().map(VenueReport::createRequest).toList());
       for (int i = 0; i < results.size(); i++) {
         checkResult(round.get(i), results.get(i));
       }
@@ -111,7 +117,8 @@ public final class Router {
    * Returns the state of each order that is still open, by its sequence number. An event can be
    * old, and its order cancelled, filled or expired further on in the feed.
    */
-  private Map<Long, OrderState> queryOpenOrders(List<FeedEvent> events) throws InterruptedException {
+  private Map<Long, OrderState> queryOpenOrders(List<FeedEvent> events)
+      throws InterruptedException {
     Map<Long, OrderState> openOrders = new HashMap<>();
     List<Request> queries =
         events.stream()
@@ -178,7 +185,11 @@ public final class Router {
   private FeedEvent checkPending(FeedEvent change) {
     if (change.getReason() != Reason.PENDING && !hasWarnedOfConfirmation) {
       hasWarnedOfConfirmation = true;
-      System.err.println("warning: " + change + " took effect before the exchange's answer, so a fill can be uncovered; run 'orderpipe venue-confirmation DIR enable'");
+      System.err.println(
+          "warning: "
+              + change
+              + " took effect before the exchange's answer, so a fill can be uncovered; run"
+              + " 'orderpipe venue-confirmation DIR enable'");
     }
     return change;
   }
@@ -192,7 +203,9 @@ public final class Router {
 
   static void replaceFile(Path file, byte[] content) throws IOException {
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    Files.write(temporaryFile, content,
+    Files.write(
+        temporaryFile,
+        content,
         StandardOpenOption.CREATE,
         StandardOpenOption.TRUNCATE_EXISTING,
         StandardOpenOption.SYNC);

@@ -10,15 +10,26 @@ import java.math.BigDecimal;
 /**
  * What an {@link Exchange} has done with an order. A repeated report has the same values.
  *
- * @param id the exchange's ID of the report, which is unique within the account and {@code tradingDay}
+ * @param id the exchange's ID of the report, which is unique within the account and {@code
+ *     tradingDay}
  * @param orderSequence the sequence number of the order, which identifies it through all replaces
  * @param subjectId the ID of the replace that this answers, or else the order's
  * @param subjectDay the {@link FeedEvent#getDayForVenueEvents} of the same request
  * @param quantity of a fill, and otherwise 0, as is {@code price}
  */
 public record VenueReport(
-    Kind kind, String id, int tradingDay, long account, long orderSequence, String subjectId, int subjectDay,
-    String symbol, Side side, BigDecimal quantity, BigDecimal price) implements Serializable {
+    Kind kind,
+    String id,
+    int tradingDay,
+    long account,
+    long orderSequence,
+    String subjectId,
+    int subjectDay,
+    String symbol,
+    Side side,
+    BigDecimal quantity,
+    BigDecimal price)
+    implements Serializable {
   /** What has happened. */
   public enum Kind {
     FILL,

@@ -13,7 +13,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * A set of accounts, written as in {@code 17,100-199,5DB-10042-1,ACME:*}, or {@code *} for all. A name of only digits and hyphens needs a leading equals sign.
+ * A set of accounts, written as in {@code 17,100-199,5DB-10042-1,ACME:*}, or {@code *} for all. A
+ * name of only digits and hyphens needs a leading equals sign.
  */
 public final class AccountSet {
   private static final Pattern NUMBER_RANGE = Pattern.compile("([0-9]+) *- *([-0-9]*)");
@@ -47,7 +48,8 @@ public final class AccountSet {
         ranges.add(parseRange(item));
       }
     }
-    return new AccountSet(String.join(",", items), mergeRanges(ranges), groups.build().sorted().toArray());
+    return new AccountSet(
+        String.join(",", items), mergeRanges(ranges), groups.build().sorted().toArray());
   }
 
   public boolean contains(long account) {
@@ -60,7 +62,9 @@ public final class AccountSet {
 
   /** Returns the account if the set has exactly one. */
   public OptionalLong findOnlyAccount() {
-    return sortedGroups.length == 0 && firstAccounts.length == 1 && firstAccounts[0] == lastAccounts[0]
+    return sortedGroups.length == 0
+            && firstAccounts.length == 1
+            && firstAccounts[0] == lastAccounts[0]
         ? OptionalLong.of(firstAccounts[0])
         : OptionalLong.empty();
   }
@@ -76,13 +80,18 @@ public final class AccountSet {
     }
     Matcher bounds = NUMBER_RANGE.matcher(item);
     if (!bounds.matches()) {
-      long account = FieldParser.parseAccount("account", item.startsWith("=") ? item.substring(1) : item);
+      long account =
+          FieldParser.parseAccount("account", item.startsWith("=") ? item.substring(1) : item);
       return new Range(account, account);
     }
     long first = FieldParser.parseAccount("account", bounds.group(1));
     long last = FieldParser.parseOrZero(bounds.group(2), AccountIds::parse);
     if (first > last) {
-      throw new IllegalArgumentException("account range " + item + " is empty or malformed; for the account of that name, write =" + item);
+      throw new IllegalArgumentException(
+          "account range "
+              + item
+              + " is empty or malformed; for the account of that name, write ="
+              + item);
     }
     return new Range(first, last);
   }
@@ -91,7 +100,8 @@ public final class AccountSet {
     ranges.sort(Comparator.comparingLong(Range::first));
     List<Range> merged = new ArrayList<>();
     for (Range range : ranges) {
-      Range previous = !merged.isEmpty() && merged.getLast().last >= range.first ? merged.removeLast() : range;
+      Range previous =
+          !merged.isEmpty() && merged.getLast().last >= range.first ? merged.removeLast() : range;
       merged.add(new Range(previous.first, Math.max(previous.last, range.last)));
     }
     return merged;

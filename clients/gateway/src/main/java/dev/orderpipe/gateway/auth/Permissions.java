@@ -12,7 +12,8 @@ public record Permissions(AccountSet accounts, Set<Privilege> privileges) {
   /** Returns {@code account} if the client may use it. */
   public long checkAccount(long account) {
     if (!accounts.contains(account)) {
-      throw new PermissionException("this client may not use account " + AccountIds.format(account));
+      throw new PermissionException(
+          "this client may not use account " + AccountIds.format(account));
     }
     return account;
   }
@@ -29,7 +30,8 @@ public record Permissions(AccountSet accounts, Set<Privilege> privileges) {
 
   public void checkPrivilege(Privilege privilege) {
     if (!privileges.contains(privilege)) {
-      throw new PermissionException("this client may not submit " + privilege.toString().replace('_', ' '));
+      throw new PermissionException(
+          "this client may not submit " + privilege.toString().replace('_', ' '));
     }
   }
 }

@@ -43,7 +43,7 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
   private final Gateway gateway;
   private final long clusterId;
   private final EventLog log;
- private final RejectionRecorder rejections;
+  private final RejectionRecorder rejections;
   private int pendingCallCount;
   private volatile @Nullable Reason refusalReason = Reason.UNAVAILABLE;
   private volatile boolean isClosed;
@@ -54,7 +54,7 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
     log = new EventLog(environment.getClock(), "HTTP requests were refused");
     clusterId = access.config().clusterId();
     gateway = new Gateway(environment, access, settings, this::onResult);
- rejections = new RejectionRecorder(this::submitRequest, environment.getClock());
+    rejections = new RejectionRecorder(this::submitRequest, environment.getClock());
   }
 
   /** See {@link Gateway#finishConnect}. */
@@ -163,7 +163,7 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
       startCall(call);
     }
     rejections.submitRows(nowNs);
- int workCount = gateway.doWork(nowNs);
+    int workCount = gateway.doWork(nowNs);
     Reason reason = gateway.findRefusalReason();
     if (reason != refusalReason) {
       refusalReason = reason;

@@ -55,8 +55,9 @@ final class RejectionRecorder {
   private volatile boolean hasRows;
 
   /** {@code submitter} is like {@link Pipeline#submitRequest}. */
- RejectionRecorder(BiFunction<Request, Pipeline.Listener, @Nullable Reason> submitter, Clock clock) {
- this.submitter = submitter;
+  RejectionRecorder(
+      BiFunction<Request, Pipeline.Listener, @Nullable Reason> submitter, Clock clock) {
+    this.submitter = submitter;
     log = new EventLog(clock, "clients had too many rejected orders for the audit");
   }
 
@@ -64,13 +65,15 @@ final class RejectionRecorder {
   synchronized void addRejection(GatewayRejection rejection) {
     ClientQueue queue = getQueue(rejection.client());
     // A client's first row may exceed MAX_QUEUED, so that floods hide no occasional rejection.
-    if (queue.rejections.isEmpty() || (queue.rejections.size() < MAX_QUEUED_PER_CLIENT && queuedCount < MAX_QUEUED)) {
+    if (queue.rejections.isEmpty()
+        || (queue.rejections.size() < MAX_QUEUED_PER_CLIENT && queuedCount < MAX_QUEUED)) {
       queue.rejections.addLast(cutTexts(rejection));
       queuedCount++;
     } else {
       omittedTotal++;
       if (queue.omittedCount++ == 0) {
-        log.logEvent(rejection.client(), "the audit gets only the number of further rejected orders");
+        log.logEvent(
+            rejection.client(), "the audit gets only the number of further rejected orders");
       }
     }
   }
@@ -94,7 +97,9 @@ final class RejectionRecorder {
       return;
     }
     nextSubmissionNs = nowNs + INTERVAL_NS;
-    for (int count = 0; count < MAX_ROWS_PER_INTERVAL && inFlightCount < MAX_IN_FLIGHT && hasRows; count++) {
+    for (int count = 0;
+        count < MAX_ROWS_PER_INTERVAL && inFlightCount < MAX_IN_FLIGHT && hasRows;
+        count++) {
       submitRow(removeNextRow());
     }
   }
@@ -121,8 +126,20 @@ final class RejectionRecorder {
     ClientQueue queue = next.getValue();
     GatewayRejection row;
     if (queue.omittedCount > 0 && queue.rejections.size() <= MAX_QUEUED_PER_CLIENT / 2) {
-      row = new GatewayRejection(false, 0, "", "", Side.NULL_VAL, 0, 0, 0, "", OrderCapacity.UNSPECIFIED, next.getKey(),
-          "omitted: " + queue.omittedCount + " further orders were not submitted");
+      row =
+          new GatewayRejection(
+              false,
+              0,
+              "",
+              "",
+              Side.NULL_VAL,
+              0,
+              0,
+              0,
+              "",
+              OrderCapacity.UNSPECIFIED,
+              next.getKey(),
+              "omitted: " + queue.omittedCount + " further orders were not submitted");
       queue.omittedCount = 0;
     } else {
       row = queue.rejections.removeFirst();
@@ -147,8 +164,19 @@ final class RejectionRecorder {
   }
 
   private static GatewayRejection cutTexts(GatewayRejection row) {
-    return new GatewayRejection(row.isReplace(), row.account(), cutText(row.id()), cutText(row.symbol()), row.side(), row.quantity(), row.price(),
-        row.transactTimeMicros(), cutText(row.trader()), row.capacity(), row.client(), cutText(row.cause()));
+    return new GatewayRejection(
+        row.isReplace(),
+        row.account(),
+        cutText(row.id()),
+        cutText(row.symbol()),
+        row.side(),
+        row.quantity(),
+        row.price(),
+        row.transactTimeMicros(),
+        cutText(row.trader()),
+        row.capacity(),
+        row.client(),
+        cutText(row.cause()));
   }
 
   private static String cutText(String text) {

@@ -28,8 +28,9 @@ public final class ApiHandler {
   private static final String DESCRIPTION_PATH = "/openapi.yaml";
   private static final String HEALTH_PATH = "/health";
   private static final String REFERENCE_PRICES_PATH = "/v1/reference-prices";
- private static final Pattern QUERY_PATH =
-      Pattern.compile("/v1/accounts/([^/]+)(?:/(requests|orders)/(.+)|/(orders|positions))?|/v1/instruments/(.+)");
+  private static final Pattern QUERY_PATH =
+      Pattern.compile(
+          "/v1/accounts/([^/]+)(?:/(requests|orders)/(.+)|/(orders|positions))?|/v1/instruments/(.+)");
 
   private final ClientReloader clients;
   private final Executor diskExecutor;
@@ -101,13 +102,18 @@ public final class ApiHandler {
   private void startOperation(ApiRequest request, Login login, Responder responder) {
     responder.setLogin(login);
     Operation operation = routeOperation(request, new Operations(pipeline, login.client()));
-    operation.calls().submitCalls(pipeline,
-        answer ->
-            responder.execute(
-                () ->
-                    runStep(
-                        responder,
-                        () -> responder.sendResponse(operation.responseFactory().apply(answer)))));
+    operation
+        .calls()
+        .submitCalls(
+            pipeline,
+            answer ->
+                responder.execute(
+                    () ->
+                        runStep(
+                            responder,
+                            () ->
+                                responder.sendResponse(
+                                    operation.responseFactory().apply(answer)))));
     // The event loop first reads its other sockets, so one wake-up serves all their requests.
     responder.execute(pipeline::flushCalls);
   }
@@ -136,7 +142,9 @@ public final class ApiHandler {
       return routeQuery(request, operations);
     }
     request.checkMethod("POST");
-    return submission == null ? operations.setReferencePrices(request) : operations.submitRequest(submission, request);
+    return submission == null
+        ? operations.setReferencePrices(request)
+        : operations.submitRequest(submission, request);
   }
 
   private static Operation routeQuery(ApiRequest request, Operations operations) {
@@ -151,7 +159,9 @@ public final class ApiHandler {
       return operations.getInstrument(path.group(5));
     }
     if (path.group(4) != null) {
-      return path.group(4).equals("orders") ? operations.listOpenOrders(path.group(1), request.parseCursor()) : operations.listPositions(path.group(1), request.parseCursor());
+      return path.group(4).equals("orders")
+          ? operations.listOpenOrders(path.group(1), request.parseCursor())
+          : operations.listPositions(path.group(1), request.parseCursor());
     }
     if (path.group(2) == null) {
       request.checkNoParameters("an account has only its current state");

@@ -18,7 +18,6 @@ record ApiRequest(String method, URI uri, String authorization, String contentTy
   record Credentials(String name, String password) {}
 
   private static final String BASIC_SCHEME = "Basic ";
-  
 
   /** HEAD is permitted wherever GET is. */
   void checkMethod(String expected) {
@@ -68,7 +67,8 @@ record ApiRequest(String method, URI uri, String authorization, String contentTy
 
   /** Parses the only parameter of a search. */
   int parseTradingDay() {
-    return FieldParser.parseTradingDay(Submission.TRADING_DAY, getOnlyParameter(Submission.TRADING_DAY));
+    return FieldParser.parseTradingDay(
+        Submission.TRADING_DAY, getOnlyParameter(Submission.TRADING_DAY));
   }
 
   /** Parses the only parameter of a list. */
@@ -85,7 +85,8 @@ record ApiRequest(String method, URI uri, String authorization, String contentTy
   private String getOnlyParameter(String name) {
     String query = hasParameters() ? uri.getQuery() : name + "=0";
     if (!query.startsWith(name + "=") || query.contains("&")) {
-      throw new IllegalArgumentException("the query must be " + name + "=N, but is '" + query + "'");
+      throw new IllegalArgumentException(
+          "the query must be " + name + "=N, but is '" + query + "'");
     }
     return query.substring(name.length() + 1);
   }

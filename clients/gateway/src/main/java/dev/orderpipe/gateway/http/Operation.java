@@ -34,7 +34,8 @@ record Operation(Calls calls, Function<Answer, Response> responseFactory) {
           answer -> {
             if (answer.reason().outcome() != Outcome.ACCEPTED) {
               // An undecided answer prevails, because it tells the client to resend.
-              failure.updateAndGet(earlier -> earlier instanceof Answer.Undecided ? earlier : answer);
+              failure.updateAndGet(
+                  earlier -> earlier instanceof Answer.Undecided ? earlier : answer);
             }
             if (missingCount.decrementAndGet() == 0) {
               listener.accept(Objects.requireNonNullElse(failure.get(), answer));

@@ -44,7 +44,9 @@ record Operations(SharedPipeline pipeline, Client client) {
             return Response.fromAnswer(answer);
           });
     } catch (IllegalArgumentException | PermissionException | HttpError e) {
-      recordRejection(new SubmissionBody(submission, fields == null ? JsonFields.parse(EMPTY_BODY) : fields), String.valueOf(e.getMessage()));
+      recordRejection(
+          new SubmissionBody(submission, fields == null ? JsonFields.parse(EMPTY_BODY) : fields),
+          String.valueOf(e.getMessage()));
       throw e;
     }
   }
@@ -53,10 +55,12 @@ record Operations(SharedPipeline pipeline, Client client) {
   Operation setReferencePrices(ApiRequest request) {
     client.permissions().checkPrivilege(Privilege.REFERENCE_PRICES);
     request.checkNoParameters("put every field into the body");
-    JsonFields prices = JsonFields.parse(request.getJsonBody(), List.of("prices")).getObject("prices");
+    JsonFields prices =
+        JsonFields.parse(request.getJsonBody(), List.of("prices")).getObject("prices");
     List<Request> updates = new ArrayList<>();
     for (String symbol : prices.listNames()) {
-      long price = FieldParser.parsePositivePrice("the price of " + symbol, prices.getNumberText(symbol));
+      long price =
+          FieldParser.parsePositivePrice("the price of " + symbol, prices.getNumberText(symbol));
       for (int partition = 0; partition < pipeline.getPartitionCount(); partition++) {
         updates.add(new Request().setReferencePrice(symbol, price).setPartition(partition));
       }
@@ -71,19 +75,40 @@ record Operations(SharedPipeline pipeline, Client client) {
     long account = parseAccount(accountText);
     return new Operation(
         new Request().setAccountQuery(account),
-        answer -> respondToAccountQuery(account, answer, state -> StateJson.formatAccount(account, state, pipeline.getTradingDay(account))));
+        answer ->
+            respondToAccountQuery(
+                account,
+                answer,
+                state -> StateJson.formatAccount(account, state, pipeline.getTradingDay(account))));
   }
 
   Operation listOpenOrders(String accountText, long cursor) {
     long account = parseAccount(accountText);
-    var pages = new PageCollector<OrderState>(cursor, next -> new Request().setOpenOrdersQuery(account, next), Result::getOpenOrders);
-    return new Operation(pages, answer -> respondToAccountQuery(account, answer, _ -> StateJson.formatPage("orders", pages.getPage(), StateJson::formatOrder)));
+    var pages =
+        new PageCollector<OrderState>(
+            cursor, next -> new Request().setOpenOrdersQuery(account, next), Result::getOpenOrders);
+    return new Operation(
+        pages,
+        answer ->
+            respondToAccountQuery(
+                account,
+                answer,
+                _ -> StateJson.formatPage("orders", pages.getPage(), StateJson::formatOrder)));
   }
 
   Operation listPositions(String accountText, long cursor) {
     long account = parseAccount(accountText);
-    var pages = new PageCollector<Position>(cursor, next -> new Request().setPositionsQuery(account, next), Result::getPositions);
-    return new Operation(pages, answer -> respondToAccountQuery(account, answer, _ -> StateJson.formatPage("positions", pages.getPage(), StateJson::formatPosition)));
+    var pages =
+        new PageCollector<Position>(
+            cursor, next -> new Request().setPositionsQuery(account, next), Result::getPositions);
+    return new Operation(
+        pages,
+        answer ->
+            respondToAccountQuery(
+                account,
+                answer,
+                _ ->
+                    StateJson.formatPage("positions", pages.getPage(), StateJson::formatPosition)));
   }
 
   /** Every partition has every instrument. */
@@ -92,7 +117,8 @@ record Operations(SharedPipeline pipeline, Client client) {
         new Request().setInstrumentQuery(symbol).setPartition(0),
         answer -> {
           if (answer.reason().outcome() == Outcome.REJECTED) {
-            throw new HttpError(HTTP_NOT_FOUND, "symbol '" + symbol + "' is neither listed nor priced");
+            throw new HttpError(
+                HTTP_NOT_FOUND, "symbol '" + symbol + "' is neither listed nor priced");
           }
           return answer instanceof Decided(Result result) && result.getInstrument() != null
               ? new Response(HTTP_OK, StateJson.formatInstrument(result.getInstrument()))
@@ -122,9 +148,11 @@ record Operations(SharedPipeline pipeline, Client client) {
         });
   }
 
-  private static Response respondToAccountQuery(long account, Answer answer, Function<Result, ObjectNode> formatter) {
+  private static Response respondToAccountQuery(
+      long account, Answer answer, Function<Result, ObjectNode> formatter) {
     if (answer.reason() == Reason.UNKNOWN_ACCOUNT) {
-      throw new HttpError(HTTP_NOT_FOUND, "account " + AccountIds.format(account) + " does not exist");
+      throw new HttpError(
+          HTTP_NOT_FOUND, "account " + AccountIds.format(account) + " does not exist");
     }
     return answer instanceof Decided(Result state) && answer.reason() == Reason.OK
         ? new Response(HTTP_OK, formatter.apply(state))

@@ -25,7 +25,10 @@ final class PageCollector<T> implements Operation.Calls {
   private long cursor;
   private int queryCount;
 
-  PageCollector(long cursor, LongFunction<Request> queryFactory, Function<Result, @Nullable Page<T>> pageGetter) {
+  PageCollector(
+      long cursor,
+      LongFunction<Request> queryFactory,
+      Function<Result, @Nullable Page<T>> pageGetter) {
     this.cursor = cursor;
     this.queryFactory = queryFactory;
     this.pageGetter = pageGetter;
@@ -37,12 +40,16 @@ final class PageCollector<T> implements Operation.Calls {
     pipeline.submitCall(
         queryFactory.apply(cursor),
         answer -> {
-          Page<T> page = answer instanceof Answer.Decided(Result result) ? pageGetter.apply(result) : null;
+          Page<T> page =
+              answer instanceof Answer.Decided(Result result) ? pageGetter.apply(result) : null;
           if (page != null) {
             entries.addAll(page.entries());
             cursor = page.nextCursor();
           }
-          if (page == null || cursor == 0 || entries.size() >= TARGET_ENTRY_COUNT || ++queryCount == MAX_QUERY_COUNT) {
+          if (page == null
+              || cursor == 0
+              || entries.size() >= TARGET_ENTRY_COUNT
+              || ++queryCount == MAX_QUERY_COUNT) {
             listener.accept(answer);
           } else {
             submitCalls(pipeline, listener);

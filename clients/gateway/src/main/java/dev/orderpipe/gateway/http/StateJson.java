@@ -19,12 +19,17 @@ import java.time.temporal.ChronoUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The bodies that answer queries. A quantity is a JSON number, and a price or an amount a string. */
+/**
+ * The bodies that answer queries. A quantity is a JSON number, and a price or an amount a string.
+ */
 final class StateJson {
   private StateJson() {}
 
   static ObjectNode formatAccount(long account, Result state, int currentDay) {
-    ObjectNode body = AccountIds.isNamed(account) ? createObject().put("account", AccountIds.format(account)) : createObject().put("account", account);
+    ObjectNode body =
+        AccountIds.isNamed(account)
+            ? createObject().put("account", AccountIds.format(account))
+            : createObject().put("account", account);
     body.put("balance", Money.format(state.getBalance()))
         .put("exposure", Money.format(state.getExposure()))
         .put("filled_exposure", Money.format(state.getFilledExposure()))
@@ -43,10 +48,13 @@ final class StateJson {
             .put("sequence", order.sequence())
             .put("trading_day", order.orderDay());
     if (order.hasFillTotals()) {
-      body.put("filled_quantity", order.decimalFilledQuantity()).put("filled_value", Prices.format(order.packedFilledValue()));
+      body.put("filled_quantity", order.decimalFilledQuantity())
+          .put("filled_value", Prices.format(order.packedFilledValue()));
     }
     if (order.side() != null) {
-      body.put("symbol", order.symbol()).put("side", formatConstant(order.side())).put("open_quantity", order.decimalOpenQuantity());
+      body.put("symbol", order.symbol())
+          .put("side", formatConstant(order.side()))
+          .put("open_quantity", order.decimalOpenQuantity());
       putConstant(body, "order_type", order.orderType());
       putConstant(body, "time_in_force", order.timeInForce());
     }
@@ -54,7 +62,8 @@ final class StateJson {
       body.put("price", Prices.format(order.packedPrice()));
     }
     if (order.packedPendingPrice() != 0) {
-      body.put("pending_price", Prices.format(order.packedPendingPrice())).put("pending_open_quantity", Quantities.toDecimal(order.packedPendingOpenQuantity()));
+      body.put("pending_price", Prices.format(order.packedPendingPrice()))
+          .put("pending_open_quantity", Quantities.toDecimal(order.packedPendingOpenQuantity()));
     }
     return body;
   }
@@ -77,7 +86,9 @@ final class StateJson {
             .put("shortable", instrument.isShortable());
     if (instrument.referencePrice() != null) {
       body.put("reference_price", instrument.referencePrice().toPlainString())
-          .put("price_time", Instant.EPOCH.plus(instrument.priceTimeMicros(), ChronoUnit.MICROS).toString())
+          .put(
+              "price_time",
+              Instant.EPOCH.plus(instrument.priceTimeMicros(), ChronoUnit.MICROS).toString())
           .put("fresh", instrument.isFresh());
     }
     return body;
@@ -87,7 +98,9 @@ final class StateJson {
   static <T> ObjectNode formatPage(String name, Page<T> page, Function<T, ObjectNode> formatter) {
     ObjectNode body = createObject();
     body.putArray(name).addAll(page.entries().stream().map(formatter).toList());
-    return page.nextCursor() == 0 ? body : body.put("next_cursor", Long.toUnsignedString(page.nextCursor()));
+    return page.nextCursor() == 0
+        ? body
+        : body.put("next_cursor", Long.toUnsignedString(page.nextCursor()));
   }
 
   private static void putConstant(ObjectNode body, String name, @Nullable Enum<?> constant) {

@@ -8,7 +8,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The POST operations of {@code openapi.yaml} that have an ID: their paths, privileges and fields. */
+/**
+ * The POST operations of {@code openapi.yaml} that have an ID: their paths, privileges and fields.
+ */
 enum Submission {
   ORDER("orders", null, "symbol side quantity price order_type time_in_force"),
   CANCEL("cancels", null, "order_id order_day"),
@@ -30,7 +32,8 @@ enum Submission {
   static final String TRADING_DAY = "trading_day";
 
   private static final Map<String, Submission> BY_PATH =
-      Stream.of(values()).collect(Collectors.toMap(submission -> submission.path, submission -> submission));
+      Stream.of(values())
+          .collect(Collectors.toMap(submission -> submission.path, submission -> submission));
 
   final String path;
 
@@ -42,7 +45,9 @@ enum Submission {
   Submission(String resource, @Nullable Privilege privilege, String ownFieldNames) {
     this.privilege = privilege;
     path = "/v1/" + resource;
-    fieldNames = List.of(("account id trading_day transact_time trader capacity " + ownFieldNames).split(" "));
+    fieldNames =
+        List.of(
+            ("account id trading_day transact_time trader capacity " + ownFieldNames).split(" "));
   }
 
   static @Nullable Submission findByPath(String path) {

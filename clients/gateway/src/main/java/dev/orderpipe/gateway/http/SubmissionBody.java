@@ -26,8 +26,10 @@ record SubmissionBody(Submission submission, JsonFields fields) {
   private static final List<Side> SIDES = List.of(Side.BUY, Side.SELL, Side.SELL_SHORT);
   private static final List<OrderType> ORDER_TYPES = List.of(OrderType.values());
   private static final List<TimeInForce> TIMES_IN_FORCE = List.of(TimeInForce.values());
-  private static final List<RejectSubject> SUBJECTS = List.of(RejectSubject.ORDER, RejectSubject.CANCEL, RejectSubject.REPLACE);
-  private static final List<OrderCapacity> CAPACITIES = List.copyOf(EnumSet.range(OrderCapacity.AGENCY, OrderCapacity.AGENT_FOR_MEMBER));
+  private static final List<RejectSubject> SUBJECTS =
+      List.of(RejectSubject.ORDER, RejectSubject.CANCEL, RejectSubject.REPLACE);
+  private static final List<OrderCapacity> CAPACITIES =
+      List.copyOf(EnumSet.range(OrderCapacity.AGENCY, OrderCapacity.AGENT_FOR_MEMBER));
 
   Request createRequest(Client client) {
     fields.checkNames(submission.fieldNames);
@@ -45,7 +47,9 @@ record SubmissionBody(Submission submission, JsonFields fields) {
     if (fields.hasField("capacity")) {
       request.setCapacity(fields.getConstant("capacity", CAPACITIES));
     }
-    return request.setClient(client.name()).setTradingDay(fields.getTradingDay(Submission.TRADING_DAY));
+    return request
+        .setClient(client.name())
+        .setTradingDay(fields.getTradingDay(Submission.TRADING_DAY));
   }
 
   /** Returns the audit's row for this order or replace, with those fields that can be parsed. */
@@ -58,7 +62,8 @@ record SubmissionBody(Submission submission, JsonFields fields) {
         findConstant("side", SIDES, Side.NULL_VAL),
         FieldParser.parseOrZero(fields.formatValue("quantity"), Quantities::parse),
         FieldParser.parseOrZero(fields.formatValue("price"), Prices::parse),
-        FieldParser.parseOrZero(fields.formatValue("transact_time"), SubmissionBody::parseTransactTime),
+        FieldParser.parseOrZero(
+            fields.formatValue("transact_time"), SubmissionBody::parseTransactTime),
         fields.formatValue("trader"),
         findConstant("capacity", CAPACITIES, OrderCapacity.UNSPECIFIED),
         client.name(),
@@ -67,8 +72,19 @@ record SubmissionBody(Submission submission, JsonFields fields) {
 
   private Request setContent(Request request, long account, String id) {
     return switch (submission) {
-      case ORDER -> request.setContent(RecordType.ORDER, account, id, null, fields.getString("symbol"), fields.getConstant("side", SIDES), getQuantity(), getOrderPrice())
-          .setTimeInForce(getConstantOrDefault("time_in_force", TIMES_IN_FORCE, TimeInForce.DAY));
+      case ORDER ->
+          request
+              .setContent(
+                  RecordType.ORDER,
+                  account,
+                  id,
+                  null,
+                  fields.getString("symbol"),
+                  fields.getConstant("side", SIDES),
+                  getQuantity(),
+                  getOrderPrice())
+              .setTimeInForce(
+                  getConstantOrDefault("time_in_force", TIMES_IN_FORCE, TimeInForce.DAY));
       case CANCEL -> request.setCancel(account, id, getOrderId());
       case REPLACE -> setTrade(request, RecordType.REPLACE, account, id);
       case MASS_CANCEL -> request.setMassCancel(account, id);
@@ -79,20 +95,45 @@ record SubmissionBody(Submission submission, JsonFields fields) {
       case BUST -> setTrade(request, RecordType.BUST, account, id);
       case VENUE_CANCEL -> request.setVenueCancel(account, id, getOrderId());
       case VENUE_REPLACE -> request.setVenueReplace(account, id, getOrderId());
-      case VENUE_REJECT -> request.setVenueReject(account, id, getOrderId(), getConstantOrDefault("reject_subject", SUBJECTS, RejectSubject.UNSPECIFIED));
-      case OPEN_ACCOUNT -> request.setOpenAccount(account, id, getConstantOrDefault("account_type", List.of(AccountType.values()), AccountType.CREDIT));
-      case SET_ACCOUNT_STATUS -> request.setAccountStatus(account, id, fields.getConstant("account_status", List.of(AccountStatus.values())));
-      case SET_BALANCE -> request.setBalance(account, id, FieldParser.parseMoney("amount", fields.getNumberText("amount")));
-      case SET_POSITION -> request.setPosition(account, id, fields.getString("symbol"),
-          getConstantOrDefault("side", List.of(Side.BUY, Side.SELL_SHORT), Side.NULL_VAL),
-          Quantities.toDecimal(FieldParser.parseQuantity("quantity", fields.getNumberText("quantity"))));
+      case VENUE_REJECT ->
+          request.setVenueReject(
+              account,
+              id,
+              getOrderId(),
+              getConstantOrDefault("reject_subject", SUBJECTS, RejectSubject.UNSPECIFIED));
+      case OPEN_ACCOUNT ->
+          request.setOpenAccount(
+              account,
+              id,
+              getConstantOrDefault(
+                  "account_type", List.of(AccountType.values()), AccountType.CREDIT));
+      case SET_ACCOUNT_STATUS ->
+          request.setAccountStatus(
+              account, id, fields.getConstant("account_status", List.of(AccountStatus.values())));
+      case SET_BALANCE ->
+          request.setBalance(
+              account, id, FieldParser.parseMoney("amount", fields.getNumberText("amount")));
+      case SET_POSITION ->
+          request.setPosition(
+              account,
+              id,
+              fields.getString("symbol"),
+              getConstantOrDefault("side", List.of(Side.BUY, Side.SELL_SHORT), Side.NULL_VAL),
+              Quantities.toDecimal(
+                  FieldParser.parseQuantity("quantity", fields.getNumberText("quantity"))));
     };
   }
 
   private Request setTrade(Request request, RecordType type, long account, String id) {
-    return request.setContent(type, account, id, getOrderId(),
+    return request.setContent(
+        type,
+        account,
+        id,
+        getOrderId(),
         fields.hasField("symbol") ? fields.getString("symbol") : null,
-        getConstantOrDefault("side", SIDES, Side.NULL_VAL), getQuantity(), getPrice());
+        getConstantOrDefault("side", SIDES, Side.NULL_VAL),
+        getQuantity(),
+        getPrice());
   }
 
   /** Returns 0 for a market order. */
@@ -143,6 +184,7 @@ record SubmissionBody(Submission submission, JsonFields fields) {
     } catch (DateTimeException | ArithmeticException _) {
       // Reported below.
     }
-    throw new IllegalArgumentException("transact_time must be a time such as 2027-01-10T14:30:00.123456Z, but is '" + text + "'");
+    throw new IllegalArgumentException(
+        "transact_time must be a time such as 2027-01-10T14:30:00.123456Z, but is '" + text + "'");
   }
 }

@@ -63,8 +63,10 @@ public final class FieldParser {
         return choice;
       }
     }
-    String names = choices.stream().map(FieldParser::formatConstant).collect(Collectors.joining(", "));
-    throw new IllegalArgumentException(name + " must be one of " + names + ", but is '" + text + "'");
+    String names =
+        choices.stream().map(FieldParser::formatConstant).collect(Collectors.joining(", "));
+    throw new IllegalArgumentException(
+        name + " must be one of " + names + ", but is '" + text + "'");
   }
 
   public static String formatConstant(Enum<?> constant) {
@@ -80,7 +82,8 @@ public final class FieldParser {
     }
   }
 
-  private static long parseValue(String name, CharSequence text, ToLongFunction<CharSequence> parser) {
+  private static long parseValue(
+      String name, CharSequence text, ToLongFunction<CharSequence> parser) {
     try {
       return parser.applyAsLong(text);
     } catch (IllegalArgumentException e) {

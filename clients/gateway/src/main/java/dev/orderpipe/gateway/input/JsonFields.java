@@ -79,7 +79,8 @@ public final class JsonFields {
   /** Returns any value as text, or an empty text for an absent field. It never throws. */
   public String formatValue(String name) {
     JsonNode field = object.path(name);
-    if (field.isFloatingPointNumber() && Math.abs((long) field.decimalValue().scale()) <= MAX_SCALE) {
+    if (field.isFloatingPointNumber()
+        && Math.abs((long) field.decimalValue().scale()) <= MAX_SCALE) {
       return field.decimalValue().toPlainString();
     }
     return field.asText("");
@@ -103,9 +104,11 @@ public final class JsonFields {
   }
 
   public long getAccount(String name) {
-    String text = getField(name, JsonFields::isNumberOrText, "a number or a string").isTextual() ? getString(name)
-        // As a string, 17.5 and 1E-40 are names.
-        : Long.toString(getPositiveInteger(name));
+    String text =
+        getField(name, JsonFields::isNumberOrText, "a number or a string").isTextual()
+            ? getString(name)
+            // As a string, 17.5 and 1E-40 are names.
+            : Long.toString(getPositiveInteger(name));
     return FieldParser.parseAccount(name, text);
   }
 
@@ -126,7 +129,12 @@ public final class JsonFields {
   private long getPositiveInteger(String name) {
     long value = FieldParser.parseOrZero(formatValue(name), Quantities::parse);
     if (value < 1) {
-      throw new IllegalArgumentException(name + " must be an integer from 1 to " + Long.MAX_VALUE + ", but is " + formatValue(name));
+      throw new IllegalArgumentException(
+          name
+              + " must be an integer from 1 to "
+              + Long.MAX_VALUE
+              + ", but is "
+              + formatValue(name));
     }
     return value;
   }

@@ -10,17 +10,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class AccountSetTest {
   @ParameterizedTest
-  @CsvSource(delimiter = ';', value = {
-    "17,100-199,150-250,120-130; 17 100 140 250; 16 18 99 251 A 100-199",
-    "5db-10042-1, ACME:*; 5DB-10042-1 ACME:1 acme:x:y; 5DB-10042-2 ACME ACMEX:1 ACM:1 1",
-    "=100-199; 100-199; 100 150",
-    "*; 1 A ACME:1 9223372036854775807; ''"
-  })
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "17,100-199,150-250,120-130; 17 100 140 250; 16 18 99 251 A 100-199",
+        "5db-10042-1, ACME:*; 5DB-10042-1 ACME:1 acme:x:y; 5DB-10042-2 ACME ACMEX:1 ACM:1 1",
+        "=100-199; 100-199; 100 150",
+        "*; 1 A ACME:1 9223372036854775807; ''"
+      })
   void containsExactlyItsAccounts(String text, String members, String others) {
     AccountSet accounts = AccountSet.parse(AccountSet.parse(text).toString());
 
     assertThat(members.split(" ")).allMatch(name -> accounts.contains(AccountIds.parse(name)));
-    assertThat(others.split(" ")).noneMatch(name -> !name.isEmpty() && accounts.contains(AccountIds.parse(name)));
+    assertThat(others.split(" "))
+        .noneMatch(name -> !name.isEmpty() && accounts.contains(AccountIds.parse(name)));
   }
 
   @Test

@@ -19,7 +19,8 @@ import org.junit.jupiter.api.Test;
 
 class RejectionRecorderTest {
   private final List<String> loggedRecords = new ArrayList<>();
-  private final RejectionRecorder recorder = new RejectionRecorder(this::submitRequest, new SystemClock());
+  private final RejectionRecorder recorder =
+      new RejectionRecorder(this::submitRequest, new SystemClock());
   private Reason refusal;
   private Reason answer = Reason.GATEWAY_REJECTED;
   private long nowNs;
@@ -33,10 +34,17 @@ class RejectionRecorderTest {
 
     recorder.submitRows(0);
     recorder.submitRows(INTERVAL_NS - 1);
-    assertThat(loggedRecords).hasSize(MAX_ROWS_PER_INTERVAL).element(1).asString().contains("bystander");
+    assertThat(loggedRecords)
+        .hasSize(MAX_ROWS_PER_INTERVAL)
+        .element(1)
+        .asString()
+        .contains("bystander");
 
     submitAllRows();
-    assertThat(loggedRecords).hasSize(MAX_QUEUED_PER_CLIENT + 2).filteredOn(text -> text.contains("omitted: 77 further")).hasSize(1);
+    assertThat(loggedRecords)
+        .hasSize(MAX_QUEUED_PER_CLIENT + 2)
+        .filteredOn(text -> text.contains("omitted: 77 further"))
+        .hasSize(1);
     assertThat(recorder.getOmittedTotal()).isEqualTo(77);
   }
 
@@ -55,7 +63,20 @@ class RejectionRecorderTest {
   }
 
   private void addRejection(String client) {
-    recorder.addRejection(new GatewayRejection(false, 1, "A", "X", Side.BUY, 1, 1, 0, "", OrderCapacity.UNSPECIFIED, client, "x".repeat(8000)));
+    recorder.addRejection(
+        new GatewayRejection(
+            false,
+            1,
+            "A",
+            "X",
+            Side.BUY,
+            1,
+            1,
+            0,
+            "",
+            OrderCapacity.UNSPECIFIED,
+            client,
+            "x".repeat(8000)));
   }
 
   private void submitAllRows() {

@@ -26,7 +26,9 @@ record ExpectedFixRequest(char type, FieldList body) {
         () ->
             type == 'H'
                 ? readContent().setTradingDay(getOrderDay())
-                : readContent().setClient("desk-a").setTransactTimeMicros(getTransactMicros())
+                : readContent()
+                    .setClient("desk-a")
+                    .setTransactTimeMicros(getTransactMicros())
                     .setTradingDay(getTradingDay())
                     .setPossibleResend(
                         body.listValues("97").contains("Y")
@@ -45,9 +47,19 @@ record ExpectedFixRequest(char type, FieldList body) {
             encodeRecord(this::createStatusQuery),
             encodeRecord(
                 () ->
-                    createStatusQuery().setTradingDay(type == 'D' ? getTradingDay() : getOrderDay())),
-            encodeRecord(() -> new Request().setOrderStatusQuery(getAccount(), body.getText("11")).setTradingDay(getTradingDay()).setPossibleResend(type == 'D')),
-            encodeRecord(() -> new Request().setOrderStatusQuery(getAccount(), body.getText(type == 'H' ? "11" : "41"))))
+                    createStatusQuery()
+                        .setTradingDay(type == 'D' ? getTradingDay() : getOrderDay())),
+            encodeRecord(
+                () ->
+                    new Request()
+                        .setOrderStatusQuery(getAccount(), body.getText("11"))
+                        .setTradingDay(getTradingDay())
+                        .setPossibleResend(type == 'D')),
+            encodeRecord(
+                () ->
+                    new Request()
+                        .setOrderStatusQuery(
+                            getAccount(), body.getText(type == 'H' ? "11" : "41"))))
         .flatMap(Optional::stream)
         .toList();
   }
@@ -61,15 +73,19 @@ record ExpectedFixRequest(char type, FieldList body) {
       return body.getText(type == 'F' || type == 'G' ? "41" : "11");
     }
     String[] parts = body.getText("37").split("-", 3);
-    checkCondition(parts.length == 3 && Long.parseLong(parts[1]) == getAccount(), "an OrderID of the account");
+    checkCondition(
+        parts.length == 3 && Long.parseLong(parts[1]) == getAccount(), "an OrderID of the account");
     return parts[2];
   }
 
   private long getTransactMicros() {
     String[] parts = (body.getText("60") + ".").split("[-:.]", -1);
     checkCondition(parts.length >= 5, "a date and a time");
- long seconds = LocalDate.parse(parts[0], DateTimeFormatter.BASIC_ISO_DATE).toEpochDay() * 86_400
-        + Long.parseLong(parts[1]) * 3600 + Long.parseLong(parts[2]) * 60 + Long.parseLong(parts[3]);
+    long seconds =
+        LocalDate.parse(parts[0], DateTimeFormatter.BASIC_ISO_DATE).toEpochDay() * 86_400
+            + Long.parseLong(parts[1]) * 3600
+            + Long.parseLong(parts[2]) * 60
+            + Long.parseLong(parts[3]);
     return seconds * 1_000_000 + Long.parseLong((parts[4] + "000000").substring(0, 6));
   }
 
@@ -107,7 +123,15 @@ record ExpectedFixRequest(char type, FieldList body) {
       case 'G' -> {
         checkCondition(body.getLong("40") == 2, "a limit order");
         yield new Request()
-            .setContent(RecordType.REPLACE, getAccount(), id, getOrderName(), body.getText("55"), getSide(), Quantities.fromDecimal(body.getDecimal("38")), Prices.fromDecimal(body.getDecimal("44")))
+            .setContent(
+                RecordType.REPLACE,
+                getAccount(),
+                id,
+                getOrderName(),
+                body.getText("55"),
+                getSide(),
+                Quantities.fromDecimal(body.getDecimal("38")),
+                Prices.fromDecimal(body.getDecimal("44")))
             .setOrderDay(namesUndatedOrder() ? TradingDays.UNDATED_ORDER : getOrderDay());
       }
       case 'q' -> {
@@ -122,14 +146,28 @@ record ExpectedFixRequest(char type, FieldList body) {
 
   private Request readOrder(String id) {
     boolean isMarket = body.getLong("40") == 1 && body.listValues("44").isEmpty();
-    checkCondition((isMarket || body.getLong("40") == 2) && body.listValues("99").isEmpty(), "a limit or market order");
-    TimeInForce timeInForce = Map.of(0L, TimeInForce.DAY, 1L, TimeInForce.GTC, 3L, TimeInForce.IOC).get(body.getLongOrDefault("59", 0));
+    checkCondition(
+        (isMarket || body.getLong("40") == 2) && body.listValues("99").isEmpty(),
+        "a limit or market order");
+    TimeInForce timeInForce =
+        Map.of(0L, TimeInForce.DAY, 1L, TimeInForce.GTC, 3L, TimeInForce.IOC)
+            .get(body.getLongOrDefault("59", 0));
     checkCondition(timeInForce != null, "a supported time in force");
     checkCondition(body.getLongOrDefault("231", 1) == 1, "a multiplier of 1");
     checkCondition(!body.listValues("15").contains("USD"), "the cluster's currency");
-    Request order = isMarket
-        ? new Request().setMarketOrder(getAccount(), id, body.getText("55"), getSide(), body.getDecimal("38"))
-        : new Request().setOrder(getAccount(), id, body.getText("55"), getSide(), body.getDecimal("38"), body.getDecimal("44"));
+    Request order =
+        isMarket
+            ? new Request()
+                .setMarketOrder(
+                    getAccount(), id, body.getText("55"), getSide(), body.getDecimal("38"))
+            : new Request()
+                .setOrder(
+                    getAccount(),
+                    id,
+                    body.getText("55"),
+                    getSide(),
+                    body.getDecimal("38"),
+                    body.getDecimal("44"));
     return order.setTimeInForce(timeInForce);
   }
 
@@ -147,7 +185,7 @@ record ExpectedFixRequest(char type, FieldList body) {
       case "1" -> Side.BUY;
       case "2" -> Side.SELL;
       case "5" -> Side.SELL_SHORT;
- default -> throw new IllegalArgumentException("Side(54) must be 1, 2 or 5");
+      default -> throw new IllegalArgumentException("Side(54) must be 1, 2 or 5");
     };
   }
 }

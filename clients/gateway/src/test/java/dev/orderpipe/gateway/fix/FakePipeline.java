@@ -33,7 +33,7 @@ final class FakePipeline implements Pipeline {
   final Queue<Call> calls = new ArrayDeque<>();
 
   final List<GatewayRejection> rejections = new ArrayList<>();
- TradingCalendar calendar = TradingCalendar.createUtc(FixFixture.TODAY, FixFixture.TODAY);
+  TradingCalendar calendar = TradingCalendar.createUtc(FixFixture.TODAY, FixFixture.TODAY);
   Reason refusal;
   int partitionCount = 1;
 
@@ -68,7 +68,7 @@ final class FakePipeline implements Pipeline {
   /** Accepts the oldest submission, a cancel or a replace, whose reply describes {@code order}. */
   void acceptChange(Reason reason, OrderState order) {
     Result result = Result.create(reason, 0, FixFixture.TODAY, 7, false);
- LibraryInternals.setChangedOrder(result, order);
+    LibraryInternals.setChangedOrder(result, order);
     calls.remove().listener.onResult(result);
   }
 

@@ -49,13 +49,22 @@ class FixBrokerTest {
   @Test
   void theOrderIdOfANamedAccountNamesItsOrder() {
     long account = AccountIds.parse("5DB-10042-1");
-    connection.sendMessage('D', 2, "1=5db-10042-1|11=A/1-2|55=BRK/B|54=5|38=0.5|40=1|59=3|60=" + NOW);
-    assertSubmitted(new Request().setMarketOrder(account, "A/1-2", "BRK/B", Side.SELL_SHORT, new BigDecimal("0.5")).setTimeInForce(TimeInForce.IOC));
+    connection.sendMessage(
+        'D', 2, "1=5db-10042-1|11=A/1-2|55=BRK/B|54=5|38=0.5|40=1|59=3|60=" + NOW);
+    assertSubmitted(
+        new Request()
+            .setMarketOrder(account, "A/1-2", "BRK/B", Side.SELL_SHORT, new BigDecimal("0.5"))
+            .setTimeInForce(TimeInForce.IOC));
     pipeline.acceptCall();
-    connection.expectMessage("150=0", "37=20270108/5DB-10042-1/A/1-2", "151=0.5", "40=1", "59=3", "54=5");
+    connection.expectMessage(
+        "150=0", "37=20270108/5DB-10042-1/A/1-2", "151=0.5", "40=1", "59=3", "54=5");
 
-    connection.sendMessage('F', 3, "37=20270108/5DB-10042-1/A/1-2|11=C|41=R|55=BRK/B|54=5|60=" + NOW);
-    assertSubmitted(new Request().setCancel(account, "C", "A/1-2", "BRK/B", Side.SELL_SHORT).setOrderDay(TODAY));
+    connection.sendMessage(
+        'F', 3, "37=20270108/5DB-10042-1/A/1-2|11=C|41=R|55=BRK/B|54=5|60=" + NOW);
+    assertSubmitted(
+        new Request()
+            .setCancel(account, "C", "A/1-2", "BRK/B", Side.SELL_SHORT)
+            .setOrderDay(TODAY));
     pipeline.acceptCall();
     connection.expectMessage("150=4", "41=R", "37=20270108/5DB-10042-1/A/1-2");
   }
@@ -64,21 +73,38 @@ class FixBrokerTest {
   @CsvSource({
     "'50=desk|', '|528=R', desk, RISKLESS_PRINCIPAL",
     "'50=desk|', '|453=2|448=firm|452=1|448=ann|452=11|47=A', ann, AGENCY",
-    "'50=ä23456789012345678901234567890123|', '|528=x', ?2345678901234567890123456789012, UNSPECIFIED"
+    "'50=ä23456789012345678901234567890123|', '|528=x', ?2345678901234567890123456789012,"
+        + " UNSPECIFIED"
   })
-  void recordsTheTraderAndTheCapacity(String header, String fields, String expectedTrader, OrderCapacity expectedCapacity) {
+  void recordsTheTraderAndTheCapacity(
+      String header, String fields, String expectedTrader, OrderCapacity expectedCapacity) {
     connection.sendMessage('D', 2, header + ORDER + fields);
-    assertSubmitted(new Request().setOrder(1, "A", "IBM", Side.BUY, 10, 25_000).setTrader(expectedTrader).setCapacity(expectedCapacity));
+    assertSubmitted(
+        new Request()
+            .setOrder(1, "A", "IBM", Side.BUY, 10, 25_000)
+            .setTrader(expectedTrader)
+            .setCapacity(expectedCapacity));
   }
-
-  
 
   @Test
   void aPendingReplaceStatesTheEarlierTerms() {
     connection.sendMessage('G', 2, REPLACE);
-    assertSubmitted(new Request().setContent(RecordType.REPLACE, 1, "R", "A", "IBM", Side.BUY, 400, Money.parse("191")));
+    assertSubmitted(
+        new Request()
+            .setContent(RecordType.REPLACE, 1, "R", "A", "IBM", Side.BUY, 400, Money.parse("191")));
     pipeline.acceptChange(Reason.PENDING, createOrder(OrderStatus.PENDING_REPLACE, "190", 300));
-    connection.expectMessage("150=E", "39=E", "11=R", "41=A", "37=20270108-1-A", "38=500", "44=190.0000", "151=300", "14=200", "6=190", "58=pending");
+    connection.expectMessage(
+        "150=E",
+        "39=E",
+        "11=R",
+        "41=A",
+        "37=20270108-1-A",
+        "38=500",
+        "44=190.0000",
+        "151=300",
+        "14=200",
+        "6=190",
+        "58=pending");
   }
 
   @Test
@@ -102,7 +128,8 @@ class FixBrokerTest {
     "UNKNOWN_ORDER, FILLED, 39=2, 102=0",
     "ID_IN_USE, PARTIALLY_FILLED, 39=1, 102=6"
   })
-  void aRejectedReplaceStatesTheUnchangedOrder(Reason reason, OrderStatus status, String expectedStatus, String expectedCode) {
+  void aRejectedReplaceStatesTheUnchangedOrder(
+      Reason reason, OrderStatus status, String expectedStatus, String expectedCode) {
     connection.sendMessage('G', 2, REPLACE);
     pipeline.answerCall(TODAY, reason, false);
     assertThat(pipeline.calls.element().tradingDay()).isEqualTo(UNDATED);
@@ -120,7 +147,14 @@ class FixBrokerTest {
     "F, PENDING, CANCELLED, 190, 0, 150=I, 39=4",
     "F, PENDING, PARTIALLY_FILLED, 190, 300, 150=I, 39=1"
   })
-  void aResendRepeatsItsReportOnlyWhileThatIsTrue(char type, Reason reason, OrderStatus status, String price, long openQuantity, String expectedType, String expectedStatus) {
+  void aResendRepeatsItsReportOnlyWhileThatIsTrue(
+      char type,
+      Reason reason,
+      OrderStatus status,
+      String price,
+      long openQuantity,
+      String expectedType,
+      String expectedStatus) {
     connection.sendMessage(type, 2, "97=Y|" + (type == 'G' ? REPLACE : CANCEL));
     pipeline.answerCall(TODAY, reason, true);
     pipeline.answerStatusQuery(createOrder(status, price, openQuantity));
@@ -132,11 +166,18 @@ class FixBrokerTest {
     connection.sendMessage('G', 2, "97=Y|" + REPLACE);
     pipeline.answerCall(TODAY, Reason.PENDING, true);
     pipeline.answerQuery(TODAY, Reason.NOT_FOUND, false);
-    assertThat(connection.expectMessage("150=I", "39=A", "37=NONE")).contains("no longer names the order");
+    assertThat(connection.expectMessage("150=I", "39=A", "37=NONE"))
+        .contains("no longer names the order");
   }
 
   @ParameterizedTest
-  @CsvSource({"UNKNOWN_SYMBOL, 1", "HALTED_SYMBOL, 2", "INSUFFICIENT_POSITION, 3", "DUPLICATE_ORDER, 6", "NOT_SHORTABLE, 99"})
+  @CsvSource({
+    "UNKNOWN_SYMBOL, 1",
+    "HALTED_SYMBOL, 2",
+    "INSUFFICIENT_POSITION, 3",
+    "DUPLICATE_ORDER, 6",
+    "NOT_SHORTABLE, 99"
+  })
   void aControlHasItsRejectCode(Reason reason, int expectedCode) {
     connection.sendMessage('D', 2, ORDER);
     pipeline.answerCall(TODAY, reason, false);
@@ -154,7 +195,8 @@ class FixBrokerTest {
     "1=1|, 1=a b|, 0, Account(1): 'a b' is not",
     "40=2, 40=2, 1, refused: overloaded"
   })
-  void theAuditGetsEachOrderThatWasNotSubmitted(String field, String replacement, long expectedAccount, String expectedCause) {
+  void theAuditGetsEachOrderThatWasNotSubmitted(
+      String field, String replacement, long expectedAccount, String expectedCause) {
     pipeline.refusal = field.equals(replacement) ? Reason.OVERLOADED : null;
     connection.sendMessage('D', 2, "50=ann|" + ORDER.replace(field, replacement) + "|528=A");
     while (!pipeline.calls.isEmpty()) {
@@ -163,17 +205,46 @@ class FixBrokerTest {
 
     String cause = pipeline.rejections.getFirst().cause();
     assertThat(cause).contains(expectedCause);
-    assertThat(pipeline.rejections).containsExactly(
-        new GatewayRejection(false, expectedAccount, "A", "IBM", Side.BUY, 10, 25_000, NOW_MICROS, "ann", OrderCapacity.AGENCY, "desk-a", cause));
+    assertThat(pipeline.rejections)
+        .containsExactly(
+            new GatewayRejection(
+                false,
+                expectedAccount,
+                "A",
+                "IBM",
+                Side.BUY,
+                10,
+                25_000,
+                NOW_MICROS,
+                "ann",
+                OrderCapacity.AGENCY,
+                "desk-a",
+                cause));
   }
 
   /** Returns an order of which 200 have filled at 190. */
   private static OrderState createOrder(OrderStatus status, String price, long openQuantity) {
-    return new OrderState(status, 3, TODAY, Reason.OK, "IBM", Side.BUY, Money.parse(price), openQuantity, 200, Money.parse("38000"));
+    return new OrderState(
+        status,
+        3,
+        TODAY,
+        Reason.OK,
+        "IBM",
+        Side.BUY,
+        Money.parse(price),
+        openQuantity,
+        200,
+        Money.parse("38000"));
   }
 
   private void assertSubmitted(Request expected) {
-    assertThat(FieldList.encodeRecord(() -> expected.setClient("desk-a").setTradingDay(TODAY).setTransactTimeMicros(NOW_MICROS)))
+    assertThat(
+            FieldList.encodeRecord(
+                () ->
+                    expected
+                        .setClient("desk-a")
+                        .setTradingDay(TODAY)
+                        .setTransactTimeMicros(NOW_MICROS)))
         .contains(pipeline.calls.element().recordText());
   }
 }

@@ -158,7 +158,10 @@ public final class FixRequestFuzzer {
       FieldList answer = FieldMutator.parseFields(text);
       ExpectedFixRequest rejected = requestsByNumber.get(answer.getLongOrDefault("45", 0));
       answeredIds.add((rejected == null ? answer : rejected.body()).listValues("11"));
-      if (text.contains("|150=0|") || text.contains("|150=4|") || text.contains("|150=5|") || text.contains("|531=7|")) {
+      if (text.contains("|150=0|")
+          || text.contains("|150=4|")
+          || text.contains("|150=5|")
+          || text.contains("|531=7|")) {
         checkAcceptance(answer);
       }
     }

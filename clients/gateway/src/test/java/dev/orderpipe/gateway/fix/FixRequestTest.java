@@ -77,7 +77,7 @@ class FixRequestTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"2-1-", "2-2-A", "x-1-A", "A", "2/1/A", "20271301-1-A"})
- void rejectsACancelWhoseOrderIdIsNotOfItsAccount(String orderId) {
+  void rejectsACancelWhoseOrderIdIsNotOfItsAccount(String orderId) {
     pipeline.refusal = Reason.UNAVAILABLE;
     TestConnection connection = fixture.logOn();
     connection.sendMessage('F', 2, CANCEL + "|37=" + orderId);

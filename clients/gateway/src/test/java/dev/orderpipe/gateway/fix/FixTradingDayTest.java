@@ -54,7 +54,8 @@ class FixTradingDayTest {
         new Request()
             .setOrder(1, "A", "IBM", Side.BUY, 10, 25_000)
             .setTradingDay(expectedDay)
-            .setPossibleResend(isResend).setTransactTimeMicros(parseMicros(time)));
+            .setPossibleResend(isResend)
+            .setTransactTimeMicros(parseMicros(time)));
   }
 
   @ParameterizedTest
@@ -81,7 +82,8 @@ class FixTradingDayTest {
     assertSubmitted(
         new Request()
             .setCancel(1, "C", "A", "IBM", Side.BUY)
-            .setOrderDay(expectedOrderDay).setTransactTimeMicros(parseMicros(NOW))
+            .setOrderDay(expectedOrderDay)
+            .setTransactTimeMicros(parseMicros(NOW))
             .setTradingDay(TODAY));
   }
 
@@ -90,18 +92,29 @@ class FixTradingDayTest {
     connection.sendMessage('D', 2, "97=Y|" + ORDER);
     pipeline.answerCall(TODAY, Reason.POSSIBLE_DUPLICATE, false);
     pipeline.answerStatusQuery(OrderStatus.REJECTED, Reason.POSSIBLE_DUPLICATE);
-    assertThat(FieldList.encodeRecord(() -> new Request().setOrderStatusQuery(1, "A").setTradingDay(TODAY).setPossibleResend(true)))
+    assertThat(
+            FieldList.encodeRecord(
+                () ->
+                    new Request()
+                        .setOrderStatusQuery(1, "A")
+                        .setTradingDay(TODAY)
+                        .setPossibleResend(true)))
         .contains(pipeline.calls.element().recordText());
-    pipeline.answerStatusQuery(new OrderState(OrderStatus.FILLED, 3, YESTERDAY, Reason.OK, null, null, 0, 0, 10, 250_000));
-    connection.expectMessage("150=8", "39=2", "37=20270107-1-A", "14=10", "103=6", "58=possible_duplicate");
+    pipeline.answerStatusQuery(
+        new OrderState(OrderStatus.FILLED, 3, YESTERDAY, Reason.OK, null, null, 0, 0, 10, 250_000));
+    connection.expectMessage(
+        "150=8", "39=2", "37=20270107-1-A", "14=10", "103=6", "58=possible_duplicate");
   }
 
   @ParameterizedTest
   @CsvSource({"0, 37=NONE, 14=0", "20270109, 37=NONE, 14=0", "20270107, 37=20270107-1-A, 14=4"})
-  void aRepeatedCancelStatesAClosedOrderOnlyIfThatIsItsOwn(int orderDay, String expectedOrderId, String expectedCumQty) {
+  void aRepeatedCancelStatesAClosedOrderOnlyIfThatIsItsOwn(
+      int orderDay, String expectedOrderId, String expectedCumQty) {
     connection.sendMessage('F', 2, "97=Y|" + CANCEL);
     pipeline.answerCall(TODAY, Reason.OK, true);
-    pipeline.answerStatusQuery(new OrderState(OrderStatus.CANCELLED, 3, orderDay, Reason.OK, null, null, 0, 0, 4, 100_000));
+    pipeline.answerStatusQuery(
+        new OrderState(
+            OrderStatus.CANCELLED, 3, orderDay, Reason.OK, null, null, 0, 0, 4, 100_000));
     connection.expectMessage("150=4", "39=4", expectedOrderId, expectedCumQty);
   }
 
@@ -209,7 +222,8 @@ class FixTradingDayTest {
   }
 
   private static long parseMicros(String time) {
-    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(time.replaceFirst("(....)(..)(..)-", "$1-$2-$3T") + "Z"));
+    return ChronoUnit.MICROS.between(
+        Instant.EPOCH, Instant.parse(time.replaceFirst("(....)(..)(..)-", "$1-$2-$3T") + "Z"));
   }
 
   private static OrderState createOpenOrder(long sequence, int orderDay) {

@@ -34,23 +34,45 @@ record ExpectedHttpRequest(boolean isPost, String resource, FieldList fields) {
 
   private Request readOrder(long account, String id) {
     boolean isMarket = getKeyword("order_type", "limit").equals("MARKET");
-    FieldList.checkCondition(isMarket ? fields.listValues("price").isEmpty() : getKeyword("order_type", "limit").equals("LIMIT"), "a price exactly for a limit order");
+    FieldList.checkCondition(
+        isMarket
+            ? fields.listValues("price").isEmpty()
+            : getKeyword("order_type", "limit").equals("LIMIT"),
+        "a price exactly for a limit order");
     Side side = Side.valueOf(getKeyword("side", ""));
-    Request order = isMarket
-        ? new Request().setMarketOrder(account, id, fields.getText("symbol"), side, fields.getDecimal("quantity"))
-        : new Request().setOrder(account, id, fields.getText("symbol"), side, fields.getDecimal("quantity"), fields.getDecimal("price"));
+    Request order =
+        isMarket
+            ? new Request()
+                .setMarketOrder(
+                    account, id, fields.getText("symbol"), side, fields.getDecimal("quantity"))
+            : new Request()
+                .setOrder(
+                    account,
+                    id,
+                    fields.getText("symbol"),
+                    side,
+                    fields.getDecimal("quantity"),
+                    fields.getDecimal("price"));
     return order.setTimeInForce(TimeInForce.valueOf(getKeyword("time_in_force", "day")));
   }
 
   private Request readTrade(RecordType type, long account, String id) {
     return new Request()
-        .setContent(type, account, id, fields.getText("order_id"), fields.listValues("symbol").isEmpty() ? null : fields.getText("symbol"),
-            Side.valueOf(getKeyword("side", "null_val")), Quantities.fromDecimal(fields.getDecimal("quantity")), Prices.fromDecimal(fields.getDecimal("price")))
+        .setContent(
+            type,
+            account,
+            id,
+            fields.getText("order_id"),
+            fields.listValues("symbol").isEmpty() ? null : fields.getText("symbol"),
+            Side.valueOf(getKeyword("side", "null_val")),
+            Quantities.fromDecimal(fields.getDecimal("quantity")),
+            Prices.fromDecimal(fields.getDecimal("price")))
         .setOrderDay(Math.toIntExact(fields.getLongOrDefault("order_day", 0)));
   }
 
   private String getKeyword(String name, String defaultValue) {
-    return (fields.listValues(name).isEmpty() ? defaultValue : fields.getText(name)).toUpperCase(Locale.ROOT);
+    return (fields.listValues(name).isEmpty() ? defaultValue : fields.getText(name))
+        .toUpperCase(Locale.ROOT);
   }
 
   private Request readSubmission(long account) {
@@ -58,8 +80,8 @@ record ExpectedHttpRequest(boolean isPost, String resource, FieldList fields) {
     String id = fields.getText("id");
     return switch (resource) {
       case "orders" -> readOrder(account, id);
- case "replaces" -> readTrade(RecordType.REPLACE, account, id);
- case "busts" -> readTrade(RecordType.BUST, account, id);
+      case "replaces" -> readTrade(RecordType.REPLACE, account, id);
+      case "busts" -> readTrade(RecordType.BUST, account, id);
       case "cancels" -> request.setCancel(account, id, fields.getText("order_id"));
       case "mass-cancels" -> request.setMassCancel(account, id);
       case "deposits" -> request.setDeposit(account, id, fields.getMoney("amount"));

@@ -45,8 +45,8 @@ final class HttpFixture implements SharedPipeline {
 
   final List<Integer> submittedDays = new ArrayList<>();
   final List<Request> submittedRequests = new ArrayList<>();
- final List<GatewayRejection> rejections = new ArrayList<>();
- final ClientRegistry clients;
+  final List<GatewayRejection> rejections = new ArrayList<>();
+  final ClientRegistry clients;
 
   /** The request line and headers of a deposit, without those that frame its body. */
   final String head;
@@ -66,9 +66,7 @@ final class HttpFixture implements SharedPipeline {
 
   HttpFixture(Path directory, Permissions permissions) throws IOException {
     clients = new ClientRegistry(directory);
-    String password =
-        clients.addClient(
-            "desk", permissions);
+    String password = clients.addClient("desk", permissions);
     head =
         "POST /v1/deposits HTTP/1.1\r\nHost: a\r\nContent-Type: application/json\r\nAuthorization: Basic %s\r\n"
             .formatted(
@@ -176,7 +174,7 @@ final class HttpFixture implements SharedPipeline {
 
   private Answer createAnswer(Request request) {
     submittedRequests.add(request);
- submittedDays.add(LibraryInternals.getTradingDay(request));
+    submittedDays.add(LibraryInternals.getTradingDay(request));
     return Objects.requireNonNullElse(
         answers.poll(),
         Answer.fromResult(

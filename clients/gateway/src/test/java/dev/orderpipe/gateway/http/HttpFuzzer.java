@@ -108,7 +108,8 @@ public final class HttpFuzzer implements SharedPipeline {
 
   @Override
   public void recordRejection(GatewayRejection rejection) {
-    assertThat(FieldList.encodeRecord(() -> new Request().setGatewayRejection(rejection))).isPresent();
+    assertThat(FieldList.encodeRecord(() -> new Request().setGatewayRejection(rejection)))
+        .isPresent();
   }
 
   @Override

@@ -50,7 +50,8 @@ public final class HttpRequestFuzzer implements SharedPipeline {
           "POST withdrawals account=1|id=E|amount=1",
           "POST settlements account=1|id=F|amount=0.0125",
           "POST fills account=1|id=G|order_id=A|quantity=3|price=4|order_day=20270107",
-          "POST orders account=1|id=H|symbol=X|side=sell_short|quantity=0.5|order_type=market|time_in_force=ioc",
+          "POST orders"
+              + " account=1|id=H|symbol=X|side=sell_short|quantity=0.5|order_type=market|time_in_force=ioc",
           "POST replaces account=1|id=I|order_id=A|quantity=3|price=0.60125|order_day=20270107",
           "POST busts account=1|id=J|order_id=A|symbol=X|side=buy|quantity=3|price=4",
           "GET accounts account=1",
@@ -67,7 +68,7 @@ public final class HttpRequestFuzzer implements SharedPipeline {
   private final List<Reason> reasons = new ArrayList<>();
 
   private final List<GatewayRejection> rejections = new ArrayList<>();
- private final ApiHandler handler;
+  private final ApiHandler handler;
   private final String password;
   private TextMutator mutator;
   private ExpectedHttpRequest expected;
@@ -107,7 +108,7 @@ public final class HttpRequestFuzzer implements SharedPipeline {
                   .collect(joining(":"));
       String token = Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8));
       reasons.clear();
- rejections.clear();
+      rejections.clear();
       try (CapturedLog log = new CapturedLog()) {
         Response response = HttpFixture.getResponse(handler, encodeRequest(parts[0], token));
         checkResponse(response, credentials.equals(validCredentials));
@@ -153,9 +154,15 @@ public final class HttpRequestFuzzer implements SharedPipeline {
   }
 
   private void checkResponse(Response response, boolean hasValidCredentials) {
-    boolean isOrder = expected.isPost() && List.of("orders", "replaces").contains(expected.resource());
-    boolean isTransmitted = !reasons.isEmpty() && (reasons.getLast().outcome() != Outcome.REFUSED || reasons.getLast() == Reason.RECONCILING);
-    assertThat(rejections).as("the audit's rows for %s", expected).hasSize(hasValidCredentials && isOrder && !isTransmitted ? 1 : 0);
+    boolean isOrder =
+        expected.isPost() && List.of("orders", "replaces").contains(expected.resource());
+    boolean isTransmitted =
+        !reasons.isEmpty()
+            && (reasons.getLast().outcome() != Outcome.REFUSED
+                || reasons.getLast() == Reason.RECONCILING);
+    assertThat(rejections)
+        .as("the audit's rows for %s", expected)
+        .hasSize(hasValidCredentials && isOrder && !isTransmitted ? 1 : 0);
     if (!hasValidCredentials) {
       wrongCredentialsCount++;
       assertThat(reasons).isEmpty();

@@ -41,13 +41,16 @@ class JsonFieldsTest {
   void namesTheFieldOfAnInvalidNumber(String value) {
     JsonFields fields = parseValue(value);
     assertThatThrownBy(() -> fields.getPositiveMoney("field")).hasMessageStartingWith("field");
-    assertThatThrownBy(() -> FieldParser.parsePositiveQuantity("field", fields.getNumberText("field"))).hasMessageStartingWith("field");
+    assertThatThrownBy(
+            () -> FieldParser.parsePositiveQuantity("field", fields.getNumberText("field")))
+        .hasMessageStartingWith("field");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"0.00001", "17.00005", "1e-40"})
   void aSmallFractionIsNeitherMoneyNorAnAccountsName(String value) {
-    assertThatThrownBy(() -> parseValue(value).getPositiveMoney("field")).hasMessageStartingWith("field");
+    assertThatThrownBy(() -> parseValue(value).getPositiveMoney("field"))
+        .hasMessageStartingWith("field");
     assertThatThrownBy(() -> parseValue(value).getAccount("field")).hasMessageStartingWith("field");
   }
 

@@ -35,7 +35,9 @@ public final class AuditCommand implements Callable<Integer> {
 
   @Option(
       names = "--account",
-      paramLabel = "ACCOUNT", converter = AccountConverter.class, description = "Export only this account's rows.")
+      paramLabel = "ACCOUNT",
+      converter = AccountConverter.class,
+      description = "Export only this account's rows.")
   private @Nullable Long account;
 
   @Option(

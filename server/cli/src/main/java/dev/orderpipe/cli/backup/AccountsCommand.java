@@ -29,16 +29,24 @@ public final class AccountsCommand implements Callable<Integer> {
       description = "The file to write, which only its owner can read.")
   private Path outputFile;
 
-  @Option(names = "--positions", paramLabel = "FILE", description = "A second file, for the positions of the cash accounts.")
+  @Option(
+      names = "--positions",
+      paramLabel = "FILE",
+      description = "A second file, for the positions of the cash accounts.")
   private @Nullable Path positionFile;
 
   @Override
   public Integer call() throws IOException {
-    if (positionFile != null && positionFile.toAbsolutePath().normalize().equals(outputFile.toAbsolutePath().normalize())) {
+    if (positionFile != null
+        && positionFile
+            .toAbsolutePath()
+            .normalize()
+            .equals(outputFile.toAbsolutePath().normalize())) {
       throw CommandException.forBadInput("--positions and --output must be different files");
     }
     Cluster cluster = Cluster.open(directory.getDirectory());
-    for (AccountExport.Summary summary : AccountExport.writeAccounts(cluster, outputFile, positionFile)) {
+    for (AccountExport.Summary summary :
+        AccountExport.writeAccounts(cluster, outputFile, positionFile)) {
       spec.commandLine()
           .getErr()
           .printf(

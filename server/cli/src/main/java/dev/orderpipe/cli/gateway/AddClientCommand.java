@@ -37,7 +37,9 @@ public final class AddClientCommand implements Callable<Integer> {
       names = "--accounts",
       paramLabel = "LIST",
       required = true,
-      description = "The accounts that the client may use, such as 17,100-199,5DB-10042-1,ACME:* or * for all." + " Write a name of digits and hyphens as =123-45678.")
+      description =
+          "The accounts that the client may use, such as 17,100-199,5DB-10042-1,ACME:* or * for"
+              + " all. Write a name of digits and hyphens as =123-45678.")
   private String accounts;
 
   @Option(names = "--allow-deposits", description = "Permit deposits into those accounts.")
@@ -52,16 +54,25 @@ public final class AddClientCommand implements Callable<Integer> {
   @Option(names = "--allow-settlements", description = "Permit settlements on those accounts.")
   private boolean allowSettlements;
 
-  @Option(names = "--allow-venue-events", description = "Permit busts, and a venue's cancels, replaces and rejections, on those accounts.")
+  @Option(
+      names = "--allow-venue-events",
+      description =
+          "Permit busts, and a venue's cancels, replaces and rejections, on those accounts.")
   private boolean allowVenueEvents;
 
-  @Option(names = "--allow-account-changes", description = "Permit opening those accounts, and setting their status.")
+  @Option(
+      names = "--allow-account-changes",
+      description = "Permit opening those accounts, and setting their status.")
   private boolean allowAccountChanges;
 
-  @Option(names = "--allow-loads", description = "Permit setting the balances and positions of those accounts.")
+  @Option(
+      names = "--allow-loads",
+      description = "Permit setting the balances and positions of those accounts.")
   private boolean allowLoads;
 
-  @Option(names = "--allow-reference-prices", description = "Permit setting reference prices, which apply to all accounts.")
+  @Option(
+      names = "--allow-reference-prices",
+      description = "Permit setting reference prices, which apply to all accounts.")
   private boolean allowReferencePrices;
 
   @Override

@@ -12,7 +12,7 @@ final class Fix42Codes {
   static final long OMITTED = -1;
 
   private static final char REPLACED_STATUS = '5';
- private static final int MAX_ORDER_REJECT_REASON = 8;
+  private static final int MAX_ORDER_REJECT_REASON = 8;
   private static final int MAX_CANCEL_REJECT_REASON = 3;
   private static final int MAX_BUSINESS_REJECT_REASON = 5;
   private static final int MAX_SESSION_REJECT_REASON = 11;
@@ -46,7 +46,9 @@ final class Fix42Codes {
 
   /** In FIX 4.2, a replace gives an order without fills the status Replaced. */
   static char convertOrderStatus(char execType, char orderStatus) {
-    return execType == ExecTypeValues.Replaced && orderStatus == OrdStatusValues.New ? REPLACED_STATUS : orderStatus;
+    return execType == ExecTypeValues.Replaced && orderStatus == OrdStatusValues.New
+        ? REPLACED_STATUS
+        : orderStatus;
   }
 
   /** FIX 4.2 describes a status report and a trade by the order's status. */

@@ -97,7 +97,7 @@ public final class InboundMessage {
   }
 
   /** Unlike the other getters, it permits a repeated or empty field. */
- public FieldValue getValueAt(int index) {
+  public FieldValue getValueAt(int index) {
     return values[index];
   }
 

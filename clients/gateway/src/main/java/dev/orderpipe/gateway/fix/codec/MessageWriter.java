@@ -130,7 +130,9 @@ public final class MessageWriter {
     addCharacter(
         FIX44Tags.ExecType,
         isFix42() ? Fix42Codes.convertExecType(execType, orderStatus) : execType);
-    return addCharacter(FIX44Tags.OrdStatus, isFix42() ? Fix42Codes.convertOrderStatus(execType, orderStatus) : orderStatus);
+    return addCharacter(
+        FIX44Tags.OrdStatus,
+        isFix42() ? Fix42Codes.convertOrderStatus(execType, orderStatus) : orderStatus);
   }
 
   /** Returns the encoded message, which is valid until the next one is begun. */

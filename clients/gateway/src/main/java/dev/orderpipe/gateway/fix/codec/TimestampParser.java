@@ -11,7 +11,7 @@ final class TimestampParser {
   private static final int SECONDS_END = SECOND_PATTERN.length();
   private static final int MILLIS_END = SECONDS_END + ".000".length();
   private static final int MICROS_END = SECONDS_END + ".000000".length();
- private static final int MAX_LENGTH = SECONDS_END + ".000000000000".length();
+  private static final int MAX_LENGTH = SECONDS_END + ".000000000000".length();
 
   private final byte[] lastSecondText = new byte[SECONDS_END];
   private long lastEpochSecond = INVALID;

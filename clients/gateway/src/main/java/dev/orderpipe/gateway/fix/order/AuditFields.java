@@ -9,7 +9,9 @@ import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.record.OrderCapacity;
 import org.jspecify.annotations.Nullable;
 
-/** The trader and the capacity of a message. They are only for the audit, so no value is an error. */
+/**
+ * The trader and the capacity of a message. They are only for the audit, so no value is an error.
+ */
 final class AuditFields {
   /** The capacity in FIX 4.2. */
   static final int RULE_80A = 47;
@@ -30,8 +32,13 @@ final class AuditFields {
       switch (message.getTag(index)) {
         case FIX44Tags.SenderSubID -> sender = message.getValueAt(index);
         case FIX44Tags.PartyID -> party = message.getValueAt(index);
-        case FIX44Tags.PartyRole -> tradingParty = tradingParty == null && isTraderRole(message.getValueAt(index)) ? party : tradingParty;
-        case FIX44Tags.OrderCapacity, RULE_80A -> capacity = findCapacity(message.getValueAt(index));
+        case FIX44Tags.PartyRole ->
+            tradingParty =
+                tradingParty == null && isTraderRole(message.getValueAt(index))
+                    ? party
+                    : tradingParty;
+        case FIX44Tags.OrderCapacity, RULE_80A ->
+            capacity = findCapacity(message.getValueAt(index));
         default -> {}
       }
     }
@@ -57,7 +64,9 @@ final class AuditFields {
 
   private void copyTrader(@Nullable FieldValue name) {
     trader.clear();
-    for (int index = 0; name != null && index < Math.min(name.length(), Limits.MAX_TRADER_LENGTH); index++) {
+    for (int index = 0;
+        name != null && index < Math.min(name.length(), Limits.MAX_TRADER_LENGTH);
+        index++) {
       char character = name.charAt(index);
       trader.appendCharacter(character < ' ' || character > '~' ? '?' : character);
     }

@@ -88,14 +88,16 @@ final class Exchange {
 
   /** {@code content} is set if the request {@link FixRequest#hasContent}. */
   void start(Request content, @Nullable TradingCalendar calendar) {
-    request.tradingDay = calendar == null ? 0 : calendar.findDayOfSecond(request.getTransactSeconds());
+    request.tradingDay =
+        calendar == null ? 0 : calendar.findDayOfSecond(request.getTransactSeconds());
     answer.orderDay = request.tradingDay;
     if (!request.hasContent || request.type == RequestType.STATUS_QUERY) {
       continueAfterResults();
     } else if (calendar == null) {
       finishUndecided(Reason.UNAVAILABLE);
     } else if (request.tradingDay == 0) {
-      boolean isAhead = calendar.isAfterCurrentDay(Instant.ofEpochSecond(request.getTransactSeconds()));
+      boolean isAhead =
+          calendar.isAfterCurrentDay(Instant.ofEpochSecond(request.getTransactSeconds()));
       finishUndecided(isAhead ? Reason.DAY_NOT_STARTED : Reason.DAY_EXPIRED);
     } else if (answer.error != null) {
       queryDecision(this::onLookupAfterError);
@@ -141,7 +143,7 @@ final class Exchange {
     outstandingCount--;
     answer.wasTransmitted = result.getOutcome() != Outcome.REFUSED;
     answer.mayBeLogged = Pipeline.mayBeLogged(result.getReason());
- answer.setResult(result);
+    answer.setResult(result);
     if (request.type.changesOrder() && answer.isAccepted() && !answer.isDuplicate) {
       answer.setChangedOrder(result);
     }
@@ -180,7 +182,8 @@ final class Exchange {
     OrderState order = result.getOrderState();
     // An earlier release's orders are undated, and the cluster does not know which days had any.
     boolean hasDayNumber = request.orderId.hasDayNumber();
-    boolean namesUndatedOrder = hasDayNumber || request.orderId.day == TradingDays.UNDATED_ORDER; boolean isForgotten =
+    boolean namesUndatedOrder = hasDayNumber || request.orderId.day == TradingDays.UNDATED_ORDER;
+    boolean isForgotten =
         order == null
             ? hasDayNumber && result.getReason() == Reason.NOT_FOUND
             : namesUndatedOrder && order.orderDay() != Request.UNDATED;
@@ -246,12 +249,17 @@ final class Exchange {
     status = null;
     int day =
         switch (statusKey) {
-          case ORDER_ID -> request.orderId.day == TradingDays.UNDATED_ORDER ? Request.UNDATED : request.orderId.day;
+          case ORDER_ID ->
+              request.orderId.day == TradingDays.UNDATED_ORDER
+                  ? Request.UNDATED
+                  : request.orderId.day;
           case ANY_DATE -> Request.UNDATED;
           case OWN_KEY, PREVIOUS_DATE -> request.tradingDay;
         };
     query
-        .setOrderStatusQuery(request.account, statusKey == StatusKey.OWN_KEY ? request.id : request.getOrderClOrdId())
+        .setOrderStatusQuery(
+            request.account,
+            statusKey == StatusKey.OWN_KEY ? request.id : request.getOrderClOrdId())
         .setTradingDay(day)
         .setPossibleResend(statusKey == StatusKey.PREVIOUS_DATE);
     statusReason = pipeline.submitRequest(query, statusListener);
@@ -267,14 +275,17 @@ final class Exchange {
       if (!answer.isRejected()) {
         answer.setUndecided(reason);
       }
-    } else if (status == null && request.type == RequestType.REPLACE && statusKey == StatusKey.OWN_KEY) {
+    } else if (status == null
+        && request.type == RequestType.REPLACE
+        && statusKey == StatusKey.OWN_KEY) {
       // The venue has rejected the replace, or another has followed. The order may still be open.
       answer.setUnnamedOrder();
     } else if (isExpired || (isRepeatedAcceptance && !mayBeDecidedOrder(status))) {
       answer.setExpiredOrder();
     } else if (status != null) {
       answer.setOrder(status);
-      answer.isNamedByReplace |= request.type == RequestType.REPLACE && statusKey == StatusKey.OWN_KEY;
+      answer.isNamedByReplace |=
+          request.type == RequestType.REPLACE && statusKey == StatusKey.OWN_KEY;
     }
   }
 
@@ -283,10 +294,13 @@ final class Exchange {
    * date prefers a closed undated order to every closed dated one, so finding that proves nothing.
    */
   private boolean mayBeDecidedOrder(@Nullable OrderState order) {
-    if (order == null || order.sequence() > answer.sequence || order.status() == OrderStatus.REJECTED) {
+    if (order == null
+        || order.sequence() > answer.sequence
+        || order.status() == OrderStatus.REJECTED) {
       return false;
     }
     return statusKey != StatusKey.ANY_DATE
-        || (order.orderDay() <= request.tradingDay && (order.orderDay() != Request.UNDATED || order.status().isOpen()));
+        || (order.orderDay() <= request.tradingDay
+            && (order.orderDay() != Request.UNDATED || order.status().isOpen()));
   }
 }

@@ -51,7 +51,7 @@ public final class FieldPolicy {
           FIX44Tags.ComplianceID,
           FIX44Tags.SolicitedFlag,
           FIX44Tags.OrderCapacity,
- AuditFields.RULE_80A,
+          AuditFields.RULE_80A,
           FIX44Tags.OrderRestrictions,
           FIX44Tags.CustOrderCapacity,
           FIX44Tags.AccountType,
@@ -70,7 +70,6 @@ public final class FieldPolicy {
   /** Each says what the pipeline assumes anyway. */
   private static final Map<Integer, String> NEUTRAL_VALUES =
       Map.ofEntries(
-          
           Map.entry(FIX44Tags.SecurityType, "CS"), // Common stock
           Map.entry(FIX44Tags.Product, "5"), // Equity
           Map.entry(FIX44Tags.ContractMultiplier, "1"),
@@ -99,7 +98,9 @@ public final class FieldPolicy {
       if (tag < 1) {
         throw new IllegalArgumentException("a tag must be positive, but is " + tag);
       }
-      if (neutralValues.containsKey(tag) || tag == FIX44Tags.OrdType || tag == FIX44Tags.TimeInForce) {
+      if (neutralValues.containsKey(tag)
+          || tag == FIX44Tags.OrdType
+          || tag == FIX44Tags.TimeInForce) {
         throw new IllegalArgumentException(
             TagNames.getName(tag) + " changes an order's meaning, so it cannot be ignored");
       }
@@ -129,7 +130,8 @@ public final class FieldPolicy {
   private static boolean belongsToType(int tag, RequestType type) {
     return switch (tag) {
       case FIX44Tags.Account, FIX44Tags.ClOrdID, FIX44Tags.TransactTime -> true;
-      case FIX44Tags.Symbol, FIX44Tags.Side, FIX44Tags.OrdType, FIX44Tags.TimeInForce -> type != RequestType.MASS_CANCEL;
+      case FIX44Tags.Symbol, FIX44Tags.Side, FIX44Tags.OrdType, FIX44Tags.TimeInForce ->
+          type != RequestType.MASS_CANCEL;
       case FIX44Tags.Price -> type.setsTerms();
       case FIX44Tags.OrderQty -> type.setsTerms() || type == RequestType.CANCEL;
       case FIX44Tags.OrigClOrdID -> type.changesOrder();

@@ -60,10 +60,10 @@ final class FixAnswer {
     isDuplicate = false;
     order = null;
     openQuantity = 0;
- price = 0;
- filledQuantity = 0;
+    price = 0;
+    filledQuantity = 0;
     isStatusUnknown = false;
- isNamedByReplace = false;
+    isNamedByReplace = false;
     isOrderExpired = false;
     wasTransmitted = false;
   }
@@ -74,7 +74,7 @@ final class FixAnswer {
       partition = result.getPartition();
       sequence = result.getSequence();
       isDuplicate = result.isDuplicate();
-      
+
     } else {
       setUndecided(result.getReason());
     }
@@ -96,8 +96,8 @@ final class FixAnswer {
     isNamedByReplace = order.isNamedByReplace();
     filledQuantity = order.hasFillTotals() ? order.packedFilledQuantity() : Result.NOT_STORED;
     filledValue = order.packedFilledValue();
- openQuantity = order.packedOpenQuantity();
- price = order.packedPrice();
+    openQuantity = order.packedOpenQuantity();
+    price = order.packedPrice();
   }
 
   void setUnnamedOrder() {

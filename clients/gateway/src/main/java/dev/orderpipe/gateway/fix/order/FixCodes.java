@@ -53,7 +53,7 @@ final class FixCodes {
     return switch (answer.order.status()) {
       case OPEN -> OrdStatusValues.New;
       case PARTIALLY_FILLED -> OrdStatusValues.PartiallyFilled;
- case FILLED -> OrdStatusValues.Filled;
+      case FILLED -> OrdStatusValues.Filled;
       case CANCELLED -> OrdStatusValues.Canceled;
       case REJECTED -> OrdStatusValues.Rejected;
       case CLOSED -> OrdStatusValues.DoneForDay;
@@ -77,12 +77,23 @@ final class FixCodes {
           : OrdRejReasonValues.Other;
     }
     return switch (answer.reason) {
-      case INSUFFICIENT_FUNDS, OVERFLOW, QUANTITY_LIMIT, VALUE_LIMIT, TOO_MANY_OPEN_ORDERS, TOO_MANY_POSITIONS, INSUFFICIENT_POSITION, GROUP_LIMIT, FIRM_LIMIT, PRICE_COLLAR, THROTTLED ->
+      case INSUFFICIENT_FUNDS,
+          OVERFLOW,
+          QUANTITY_LIMIT,
+          VALUE_LIMIT,
+          TOO_MANY_OPEN_ORDERS,
+          TOO_MANY_POSITIONS,
+          INSUFFICIENT_POSITION,
+          GROUP_LIMIT,
+          FIRM_LIMIT,
+          PRICE_COLLAR,
+          THROTTLED ->
           OrdRejReasonValues.OrderExceedsLimit;
       case UNKNOWN_SYMBOL -> OrdRejReasonValues.UnknownSymbol;
- case HALTED_SYMBOL -> OrdRejReasonValues.ExchangeClosed;
- case UNKNOWN_ACCOUNT -> OrdRejReasonValues.UnknownAccount;
-      case ID_CONFLICT, ID_IN_USE, POSSIBLE_DUPLICATE, DUPLICATE_ORDER -> OrdRejReasonValues.DuplicateOrder;
+      case HALTED_SYMBOL -> OrdRejReasonValues.ExchangeClosed;
+      case UNKNOWN_ACCOUNT -> OrdRejReasonValues.UnknownAccount;
+      case ID_CONFLICT, ID_IN_USE, POSSIBLE_DUPLICATE, DUPLICATE_ORDER ->
+          OrdRejReasonValues.DuplicateOrder;
       case DAY_CLOSED -> OrdRejReasonValues.TooLateToEnter;
       default -> OrdRejReasonValues.Other;
     };
@@ -97,7 +108,7 @@ final class FixCodes {
             default -> CxlRejReasonValues.UnknownOrder;
           };
       case ORDER_PENDING -> CxlRejReasonValues.OrderAlreadyInPendingStatus;
- case ID_CONFLICT, ID_IN_USE, POSSIBLE_DUPLICATE -> CxlRejReasonValues.DuplicateClOrdID;
+      case ID_CONFLICT, ID_IN_USE, POSSIBLE_DUPLICATE -> CxlRejReasonValues.DuplicateClOrdID;
       default -> CxlRejReasonValues.Other;
     };
   }

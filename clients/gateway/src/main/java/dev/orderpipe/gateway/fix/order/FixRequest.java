@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A reusable copy of an application message: what to submit, and what its report repeats. */
 final class FixRequest {
-  
 
   private static final int MAX_ORDINARY_CHARACTERS = 768;
   private static final String FIX_SIDES = "123456789ABCDEFG";
@@ -44,7 +43,7 @@ final class FixRequest {
   boolean isMarkedAsResend;
 
   /** TransactTime(60) in microseconds since the epoch, or 0 for a status request. */
- long transactMicros;
+  long transactMicros;
 
   /** The date that contains {@link #transactMicros}, or 0 if the calendar has none. */
   int tradingDay;
@@ -53,8 +52,6 @@ final class FixRequest {
   long account;
 
   String clientName = "";
-
-  
 
   /** Whether {@link #parseContent} has set the content, as it can despite an unsupported field. */
   boolean hasContent;
@@ -72,8 +69,7 @@ final class FixRequest {
     copyText(isQuery ? message.findValue(FIX44Tags.OrdStatusReqID) : null, statusRequestId);
     copyText(message.getValue(FIX44Tags.ClOrdID), id);
     copyText(message.findValue(FIX44Tags.Account), accountText);
-    copyText(
-        type.changesOrder() ? message.getValue(FIX44Tags.OrigClOrdID) : null, originalId);
+    copyText(type.changesOrder() ? message.getValue(FIX44Tags.OrigClOrdID) : null, originalId);
     copyText(type.setsTerms() ? message.findValue(FIX44Tags.OrderQty) : null, quantity);
     copyText(type.setsTerms() ? message.findValue(FIX44Tags.Price) : null, price);
     if (type == RequestType.MASS_CANCEL) {
@@ -96,10 +92,12 @@ final class FixRequest {
    */
   void parseContent(InboundMessage message, Client client, FieldPolicy policy, Request content) {
     clientName = client.name();
- account = parseAccount(client.permissions());
+    account = parseAccount(client.permissions());
     try {
-      parseValues(content); } catch (IllegalArgumentException e) {
-      // An unsupported field explains more, such as the CashOrderQty of an order without a quantity.
+      parseValues(content);
+    } catch (IllegalArgumentException e) {
+      // An unsupported field explains more, such as the CashOrderQty of an order without a
+      // quantity.
       policy.checkFields(type, message);
       throw e;
     }
@@ -119,7 +117,10 @@ final class FixRequest {
             + symbol.getCapacity()
             + quantity.getCapacity()
             + price.getCapacity()
-            + statusRequestId.getCapacity() + orderType.getCapacity() + timeInForce.getCapacity() + 2 * orderId.text.getCapacity()
+            + statusRequestId.getCapacity()
+            + orderType.getCapacity()
+            + timeInForce.getCapacity()
+            + 2 * orderId.text.getCapacity()
         <= MAX_ORDINARY_CHARACTERS;
   }
 
@@ -146,13 +147,36 @@ final class FixRequest {
         switch (type) {
           case ORDER -> {
             long limit = parseLimit();
-            yield content.setContent(RecordType.ORDER, account, id, null, symbol, parseSide(), parseQuantity(), limit).setTimeInForce(parseTimeInForce());
+            yield content
+                .setContent(
+                    RecordType.ORDER,
+                    account,
+                    id,
+                    null,
+                    symbol,
+                    parseSide(),
+                    parseQuantity(),
+                    limit)
+                .setTimeInForce(parseTimeInForce());
           }
-          case CANCEL -> content.setCancel(account, id, getOrderClOrdId(), symbol, parseSide()).setOrderDay(orderId.day);
+          case CANCEL ->
+              content
+                  .setCancel(account, id, getOrderClOrdId(), symbol, parseSide())
+                  .setOrderDay(orderId.day);
           case REPLACE -> {
             long limit = parseLimit();
             parseTimeInForce();
-            yield content.setContent(RecordType.REPLACE, account, id, getOrderClOrdId(), symbol, parseSide(), parseQuantity(), limit).setOrderDay(orderId.day);
+            yield content
+                .setContent(
+                    RecordType.REPLACE,
+                    account,
+                    id,
+                    getOrderClOrdId(),
+                    symbol,
+                    parseSide(),
+                    parseQuantity(),
+                    limit)
+                .setOrderDay(orderId.day);
           }
           case MASS_CANCEL -> parseMassCancel(content);
           case STATUS_QUERY -> content.setOrderStatusQuery(account, getOrderClOrdId());
@@ -170,7 +194,8 @@ final class FixRequest {
     if (type == RequestType.MASS_CANCEL && accountText.isEmpty()) {
       return permissions.getOnlyAccount();
     }
-    return permissions.checkAccount(FieldParser.parseAccount(checkPresent(FIX44Tags.Account, accountText), accountText));
+    return permissions.checkAccount(
+        FieldParser.parseAccount(checkPresent(FIX44Tags.Account, accountText), accountText));
   }
 
   private void parseOrderId() {
@@ -180,7 +205,8 @@ final class FixRequest {
     orderId.parseText();
     if (orderId.account != account) {
       orderId.day = 0;
-      throw new IllegalArgumentException("OrderID(37) " + orderId.text + " is not of account " + accountText);
+      throw new IllegalArgumentException(
+          "OrderID(37) " + orderId.text + " is not of account " + accountText);
     }
   }
 
@@ -194,7 +220,10 @@ final class FixRequest {
       return FieldParser.parsePositivePrice(checkPresent(FIX44Tags.Price, price), price);
     }
     if (type == RequestType.REPLACE || !orderType.contentEquals("1")) {
-      throw new UnsupportedFieldException(FIX44Tags.OrdType, orderType, type == RequestType.REPLACE ? "2 (limit)" : "1 (market), 2 (limit)");
+      throw new UnsupportedFieldException(
+          FIX44Tags.OrdType,
+          orderType,
+          type == RequestType.REPLACE ? "2 (limit)" : "1 (market), 2 (limit)");
     }
     if (!price.isEmpty()) {
       throw new IllegalArgumentException("a market order must have no Price(44)");
@@ -210,7 +239,10 @@ final class FixRequest {
     } else if (timeInForce.contentEquals("3")) {
       return TimeInForce.IOC;
     }
-    throw new UnsupportedFieldException(FIX44Tags.TimeInForce, timeInForce, "0 (day), 1 (good till cancel), 3 (immediate or cancel)");
+    throw new UnsupportedFieldException(
+        FIX44Tags.TimeInForce,
+        timeInForce,
+        "0 (day), 1 (good till cancel), 3 (immediate or cancel)");
   }
 
   private Request parseMassCancel(Request content) {
@@ -223,7 +255,8 @@ final class FixRequest {
 
   private Side parseSide() {
     if (FixCodes.findSide(side) == Side.NULL_VAL) {
-      throw new UnsupportedFieldException(FIX44Tags.Side, String.valueOf(side), "1 (buy), 2 (sell), 5 (sell short)");
+      throw new UnsupportedFieldException(
+          FIX44Tags.Side, String.valueOf(side), "1 (buy), 2 (sell), 5 (sell short)");
     }
     return FixCodes.findSide(side);
   }

@@ -75,8 +75,7 @@ public final class OrderApplication implements Application {
     } catch (IllegalArgumentException e) {
       answer.error = e;
       // A rejection has an OrdStatus, which cannot be queried without the account.
-      if (request.account == 0
-          && (request.type.changesOrder() || request.isMarkedAsResend)) {
+      if (request.account == 0 && (request.type.changesOrder() || request.isMarkedAsResend)) {
         answer.setInconclusive();
       }
     } catch (PermissionException e) {
@@ -93,7 +92,8 @@ public final class OrderApplication implements Application {
     reports.sendReport(exchange.request, exchange.answer, pending, exchange.getOutput());
     if (exchange.request.type.setsTerms() && !exchange.answer.mayBeLogged) {
       FixAnswer answer = exchange.answer;
-      String cause = answer.error == null ? String.valueOf(answer.pendingText) : answer.getRejectionText();
+      String cause =
+          answer.error == null ? String.valueOf(answer.pendingText) : answer.getRejectionText();
       pipeline.recordRejection(Rejections.describeRequest(exchange.request, cause));
     }
     exchange.clearSession();

@@ -65,9 +65,12 @@ final class OrderId {
     }
     account = FieldParser.parseOrZero(accountText, AccountIds::parse);
     long number = text.parseDigits(0, dayEnd);
-    if (account == 0 || separator != selectSeparator(account) || !FieldRules.isValidId(clOrdId)
+    if (account == 0
+        || separator != selectSeparator(account)
+        || !FieldRules.isValidId(clOrdId)
         || !(TradingDays.isDate(number) || (number >= 0 && number <= MAX_DAY_NUMBER))) {
-      throw new IllegalArgumentException("OrderID(37) " + text + " is not one that a gateway assigns");
+      throw new IllegalArgumentException(
+          "OrderID(37) " + text + " is not one that a gateway assigns");
     }
     if (number == 0) {
       day = TradingDays.UNDATED_ORDER;
@@ -77,7 +80,8 @@ final class OrderId {
   }
 
   /** {@code accountText} is the text of {@code account}, in any letter case. */
-  static FieldValue appendOrderId(FieldValue target, int day, long account, FieldValue accountText, FieldValue clOrdId) {
+  static FieldValue appendOrderId(
+      FieldValue target, int day, long account, FieldValue accountText, FieldValue clOrdId) {
     target.appendNumber(day).appendCharacter(selectSeparator(account));
     if (AccountIds.isNamed(account)) {
       for (int index = 0; index < accountText.length(); index++) {

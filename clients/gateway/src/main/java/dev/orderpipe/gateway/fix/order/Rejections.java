@@ -18,7 +18,9 @@ final class Rejections {
   static GatewayRejection describeRequest(FixRequest request, String cause) {
     return new GatewayRejection(
         request.type == RequestType.REPLACE,
-        request.account != 0 ? request.account : FieldParser.parseOrZero(request.accountText, AccountIds::parse),
+        request.account != 0
+            ? request.account
+            : FieldParser.parseOrZero(request.accountText, AccountIds::parse),
         request.id.toString(),
         request.symbol.toString(),
         FixCodes.findSide(request.side),
@@ -32,7 +34,8 @@ final class Rejections {
   }
 
   /** For a message that violates FIX itself. It takes the first value of each field. */
-  static GatewayRejection describeMessage(RequestType type, InboundMessage message, Client client, FieldException error) {
+  static GatewayRejection describeMessage(
+      RequestType type, InboundMessage message, Client client, FieldException error) {
     FixRequest request = new FixRequest();
     request.type = type;
     request.clientName = client.name();

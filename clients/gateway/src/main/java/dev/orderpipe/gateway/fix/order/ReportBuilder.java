@@ -72,7 +72,12 @@ final class ReportBuilder {
     if (orderExists && request.orderId.isParsed()) {
       scratchText.appendText(request.orderId.text);
     } else if (orderExists && !isOrderIdUnknown(request, answer)) {
-      OrderId.appendOrderId(scratchText, answer.orderDay, request.account, request.accountText, request.getOrderClOrdId());
+      OrderId.appendOrderId(
+          scratchText,
+          answer.orderDay,
+          request.account,
+          request.accountText,
+          request.getOrderClOrdId());
     } else {
       scratchText.appendText(OrderId.NONE);
     }
@@ -81,7 +86,10 @@ final class ReportBuilder {
 
   /** The cluster keeps no ID as text, and the request's own date may be that of another order. */
   private static boolean isOrderIdUnknown(FixRequest request, FixAnswer answer) {
-    return answer.isNamedByReplace || (answer.isAccepted() && answer.isStatusUnknown) || (answer.isOrderExpired && (request.type.changesOrder() || answer.reason == Reason.POSSIBLE_DUPLICATE));
+    return answer.isNamedByReplace
+        || (answer.isAccepted() && answer.isStatusUnknown)
+        || (answer.isOrderExpired
+            && (request.type.changesOrder() || answer.reason == Reason.POSSIBLE_DUPLICATE));
   }
 
   void addExecId(FixAnswer answer) {
@@ -112,7 +120,8 @@ final class ReportBuilder {
     if (request.orderType.contentEquals("1")) {
       getFields().addCharacter(FIX44Tags.OrdType, OrdTypeValues.Market);
     }
-    if (request.type == RequestType.ORDER && (request.timeInForce.contentEquals("1") || request.timeInForce.contentEquals("3"))) {
+    if (request.type == RequestType.ORDER
+        && (request.timeInForce.contentEquals("1") || request.timeInForce.contentEquals("3"))) {
       getFields().addText(FIX44Tags.TimeInForce, request.timeInForce);
     }
   }
@@ -149,10 +158,14 @@ final class ReportBuilder {
       addUndisclosedOrder();
     } else {
       getFields().addText(FIX44Tags.Symbol, order.symbol());
-      getFields().addCharacter(FIX44Tags.Side, FixCodes.getSideCode(Objects.requireNonNullElse(order.side(), Side.NULL_VAL)));
+      getFields()
+          .addCharacter(
+              FIX44Tags.Side,
+              FixCodes.getSideCode(Objects.requireNonNullElse(order.side(), Side.NULL_VAL)));
       addTerms(answer);
       if (order.timeInForce() != null) {
-        getFields().addCharacter(FIX44Tags.TimeInForce, FixCodes.getTimeInForceCode(order.timeInForce()));
+        getFields()
+            .addCharacter(FIX44Tags.TimeInForce, FixCodes.getTimeInForceCode(order.timeInForce()));
       }
     }
   }
@@ -169,12 +182,17 @@ final class ReportBuilder {
     if (answer.filledQuantity == 0) {
       addQuantity(FIX44Tags.OrderQty, answer.openQuantity);
     } else if (answer.filledQuantity != Result.NOT_STORED) {
-      addDecimal(FIX44Tags.OrderQty, Quantities.toDecimal(answer.openQuantity).add(Quantities.toDecimal(answer.filledQuantity)));
+      addDecimal(
+          FIX44Tags.OrderQty,
+          Quantities.toDecimal(answer.openQuantity)
+              .add(Quantities.toDecimal(answer.filledQuantity)));
     }
     if (answer.price < 0) {
       getFields().addText(FIX44Tags.Price, Prices.format(answer.price));
     } else if (answer.price > 0) {
-      getFields().addText(FIX44Tags.Price, scratchText.clear().appendDecimal(answer.price, Money.DECIMALS));
+      getFields()
+          .addText(
+              FIX44Tags.Price, scratchText.clear().appendDecimal(answer.price, Money.DECIMALS));
     }
   }
 
@@ -210,7 +228,10 @@ final class ReportBuilder {
     }
     BigDecimal filledQuantity = Quantities.toDecimal(answer.filledQuantity);
     addDecimal(FIX44Tags.CumQty, filledQuantity);
-    addDecimal(FIX44Tags.AvgPx, Prices.toDecimal(answer.filledValue).divide(filledQuantity, AVERAGE_PRICE_DECIMALS, RoundingMode.HALF_EVEN));
+    addDecimal(
+        FIX44Tags.AvgPx,
+        Prices.toDecimal(answer.filledValue)
+            .divide(filledQuantity, AVERAGE_PRICE_DECIMALS, RoundingMode.HALF_EVEN));
   }
 
   private void addDecimal(int tag, BigDecimal number) {

@@ -74,7 +74,13 @@ final class ReportWriter {
           buildExecutionReport(request, answer, OrdStatusValues.Canceled, ZERO);
         }
       }
-      case REPLACE -> buildChangeReport(request, answer, answer.reason == Reason.PENDING ? ExecTypeValues.PendingReplace : ExecTypeValues.Replaced);
+      case REPLACE ->
+          buildChangeReport(
+              request,
+              answer,
+              answer.reason == Reason.PENDING
+                  ? ExecTypeValues.PendingReplace
+                  : ExecTypeValues.Replaced);
       case MASS_CANCEL -> buildMassCancelReport(request, answer);
       case STATUS_QUERY -> buildStatusReport(request, answer);
     }
@@ -84,9 +90,21 @@ final class ReportWriter {
   private static boolean isSuperseded(FixRequest request, FixAnswer answer) {
     OrderStatus status = answer.order == null ? null : answer.order.status();
     return switch (request.type) {
-      case ORDER -> answer.isOrderExpired || (status != null && !(status == OrderStatus.OPEN && (Objects.requireNonNull(answer.order).decimalPrice().signum() == 0 || hasRequestedTerms(request, answer.order))));
-      case CANCEL -> answer.reason == Reason.PENDING ? answer.isDuplicate && status != OrderStatus.PENDING_CANCEL : status == OrderStatus.FILLED;
-      case REPLACE -> answer.isDuplicate && (answer.reason == Reason.PENDING ? status != OrderStatus.PENDING_REPLACE : !hasRequestedTerms(request, answer.order));
+      case ORDER ->
+          answer.isOrderExpired
+              || (status != null
+                  && !(status == OrderStatus.OPEN
+                      && (Objects.requireNonNull(answer.order).decimalPrice().signum() == 0
+                          || hasRequestedTerms(request, answer.order))));
+      case CANCEL ->
+          answer.reason == Reason.PENDING
+              ? answer.isDuplicate && status != OrderStatus.PENDING_CANCEL
+              : status == OrderStatus.FILLED;
+      case REPLACE ->
+          answer.isDuplicate
+              && (answer.reason == Reason.PENDING
+                  ? status != OrderStatus.PENDING_REPLACE
+                  : !hasRequestedTerms(request, answer.order));
       case MASS_CANCEL, STATUS_QUERY -> false;
     };
   }
@@ -96,7 +114,11 @@ final class ReportWriter {
         && (order.status() == OrderStatus.OPEN || order.status() == OrderStatus.PARTIALLY_FILLED)
         && order.hasFillTotals()
         && order.decimalPrice().compareTo(Prices.toDecimal(Prices.parse(request.price))) == 0
-        && order.decimalOpenQuantity().add(order.decimalFilledQuantity()).compareTo(Quantities.toDecimal(Quantities.parse(request.quantity))) == 0;
+        && order
+                .decimalOpenQuantity()
+                .add(order.decimalFilledQuantity())
+                .compareTo(Quantities.toDecimal(Quantities.parse(request.quantity)))
+            == 0;
   }
 
   /** While a cancel or a replace is pending, its report has the order's earlier terms. */
@@ -105,7 +127,9 @@ final class ReportWriter {
     report.addRequestIds(request);
     report.addOrderId(request, answer, /* orderExists= */ true);
     report.addExecId(answer);
-    report.addStatus(execType, execType == ExecTypeValues.Replaced ? FixCodes.getReplacedStatus(answer) : execType);
+    report.addStatus(
+        execType,
+        execType == ExecTypeValues.Replaced ? FixCodes.getReplacedStatus(answer) : execType);
     report.addChangedOrder(request, answer);
     report.addRecordedQuantities(answer);
   }
@@ -114,8 +138,11 @@ final class ReportWriter {
     beginOrderReport(FIX44MsgTypes.ExecutionReport, request, answer);
     report.addExecId(answer);
     report.addStatus(ExecTypeValues.OrderStatus, FixCodes.getOrderStatus(answer));
-    if (request.type == RequestType.ORDER && (answer.order == null || !answer.order.status().isOpen() || answer.order.symbol() == null)) {
- report.addRequestedOrder(request);
+    if (request.type == RequestType.ORDER
+        && (answer.order == null
+            || !answer.order.status().isOpen()
+            || answer.order.symbol() == null)) {
+      report.addRequestedOrder(request);
     } else if (answer.order == null) {
       report.addUndisclosedOrder();
     } else {
@@ -141,7 +168,7 @@ final class ReportWriter {
     switch (request.type) {
       case ORDER -> buildExecutionReport(request, answer, OrdStatusValues.PendingNew, ZERO);
       case CANCEL -> buildExecutionReport(request, answer, OrdStatusValues.PendingCancel, ZERO);
- case REPLACE -> buildExecutionReport(request, answer, OrdStatusValues.PendingReplace, ZERO);
+      case REPLACE -> buildExecutionReport(request, answer, OrdStatusValues.PendingReplace, ZERO);
       case MASS_CANCEL, STATUS_QUERY -> buildRequestReject(request, answer);
     }
   }
@@ -179,7 +206,11 @@ final class ReportWriter {
     report.getFields().addCharacter(FIX44Tags.OrdStatus, FixCodes.getOrderStatus(answer));
     report
         .getFields()
-        .addCharacter(FIX44Tags.CxlRejResponseTo, request.type == RequestType.CANCEL ? CxlRejResponseToValues.OrderCancelRequest : CxlRejResponseToValues.OrderCancelReplaceRequest);
+        .addCharacter(
+            FIX44Tags.CxlRejResponseTo,
+            request.type == RequestType.CANCEL
+                ? CxlRejResponseToValues.OrderCancelRequest
+                : CxlRejResponseToValues.OrderCancelReplaceRequest);
     report.getFields().addNumber(FIX44Tags.CxlRejReason, FixCodes.getCancelRejectReason(answer));
   }
 
@@ -204,7 +235,9 @@ final class ReportWriter {
   private static String describeUnstoredQuantities(OrderState order) {
     return "status: "
         + order.status().name().toLowerCase(Locale.ROOT)
-        + (order.decimalOpenQuantity().signum() > 0 ? "; open quantity: " + order.decimalOpenQuantity() : "")
+        + (order.decimalOpenQuantity().signum() > 0
+            ? "; open quantity: " + order.decimalOpenQuantity()
+            : "")
         + "; not stored:"
         + (order.hasOpenQuantity() ? "" : " LeavesQty(151)")
         + (order.hasFillTotals() ? "" : " CumQty(14) AvgPx(6)");

@@ -8,7 +8,7 @@ enum RequestType {
   ORDER(FIX44MsgTypes.NewOrderSingle),
   CANCEL(FIX44MsgTypes.OrderCancelRequest),
   REPLACE(FIX44MsgTypes.OrderCancelReplaceRequest),
- MASS_CANCEL(FIX44MsgTypes.OrderMassCancelRequest),
+  MASS_CANCEL(FIX44MsgTypes.OrderMassCancelRequest),
   STATUS_QUERY(FIX44MsgTypes.OrderStatusRequest);
 
   private static final RequestType[] ALL = values();

@@ -336,7 +336,7 @@ final class Session {
 
   private void rejectMessage(InboundMessage message, long number, FieldException error) {
     output.sendReject(message, number, error);
- context.application.onRejectedMessage(message, client, error);
+    context.application.onRejectedMessage(message, client, error);
     if (number == state.getExpectedNumber() && message.getType() != FIX44MsgTypes.SequenceReset) {
       state.setExpectedNumber(number + 1);
     }

@@ -40,3 +40,8 @@ def restore_cluster(cluster: Cluster, backup_directory: Path) -> None:
     process = run_launcher("restore", backup_directory, cluster.directory, "--accept-data-loss")
     sequences = re.findall(r"last sequence number (\d+)", get_output(process))
     cluster.record.restored_sequences = [int(sequence) for sequence in sequences]
+
+
+def reconcile_cluster(cluster: Cluster) -> None:
+    """Lifts the block on orders that follows a restore. Has no effect on another cluster."""
+    get_output(cluster.run_command("reconcile"))

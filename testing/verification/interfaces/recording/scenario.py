@@ -104,6 +104,7 @@ class Scenario:
         print_progress(f"starting {cluster.directory}")
         try:
             cluster.start_all()
+            provisioning.reconcile_cluster(cluster)
             replay_deposits(cluster)
             gateway_steps, command_steps = self._create_steps(cluster)
             with (

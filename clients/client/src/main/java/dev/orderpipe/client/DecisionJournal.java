@@ -56,14 +56,14 @@ final class DecisionJournal {
     chunk.maxSequence = Math.max(chunk.maxSequence, sequence);
   }
 
-  /** Empties this journal, and returns what the timeline {@code loss} lacks of it. */
-  DataLoss takeLoss(int partition, Timeline received, Timeline loss) {
+  /** Empties this journal, and returns what {@code timeline} lacks of it. */
+  DataLoss takeLoss(int partition, Timeline timeline, long forkSequence) {
     List<LostDecision> decisions = new ArrayList<>();
     for (Chunk chunk : chunks) {
       for (int offset = 0, length; offset < chunk.length; offset += HEADER_BYTES + length) {
         length = BatchLayout.getRecordLength(chunk.entries, offset + HEADER_BYTES);
         long sequence = chunk.entries.getLong(offset);
-        if (sequence > loss.forkSequence() && isRecorded(chunk.entries, offset + HEADER_BYTES)) {
+        if (sequence > forkSequence && isRecorded(chunk.entries, offset + HEADER_BYTES)) {
           Buffer record = new Buffer(length);
           record.putBytes(0, chunk.entries, offset + HEADER_BYTES, length);
           Reason reason =
@@ -72,13 +72,10 @@ final class DecisionJournal {
         }
       }
     }
-    // A timeline between the two may have had a loss of its own, which this gateway has missed.
-    boolean hasMissedTimeline =
-        loss.parentId() > received.id() && (omittedSequence > 0 || !chunks.isEmpty());
-    boolean isComplete = omittedSequence <= loss.forkSequence() && !hasMissedTimeline;
+    boolean isComplete = omittedSequence <= forkSequence;
     chunks.clear();
     omittedSequence = 0;
-    return new DataLoss(partition, loss, decisions, isComplete);
+    return new DataLoss(partition, timeline.id(), forkSequence, decisions, isComplete);
   }
 
   private static boolean isRecorded(Buffer records, int offset) {

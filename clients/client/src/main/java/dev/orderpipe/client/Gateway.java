@@ -230,6 +230,14 @@ public final class Gateway implements Agent, AutoCloseable {
     return partitions.length;
   }
 
+  /**
+   * Returns a value that makes the {@code sequence} of a result unique, although a promotion or a
+   * restore reuses sequence numbers. It is the cluster's ID until the first of those.
+   */
+  public long getHistoryId(int partition, long sequence) {
+    return access.config().clusterId() ^ partitions[partition].findLossId(sequence);
+  }
+
   /** Returns the partition that holds {@code account}. */
   public int getPartition(long account) {
     return Partitions.getPartition(account, partitions.length);
@@ -318,7 +326,7 @@ public final class Gateway implements Agent, AutoCloseable {
         loss.partition(),
         loss.isComplete() ? "" : "at least ",
         loss.decisions().size(),
-        loss.timeline().forkSequence());
+        loss.forkSequence());
     Consumer<DataLoss> handler = dataLossHandler;
     if (handler != null) {
       handler.accept(loss);

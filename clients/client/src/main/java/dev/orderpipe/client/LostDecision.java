@@ -25,9 +25,9 @@ public final class LostDecision {
    */
   public static final List<String> FIELD_NAMES =
       List.of(
-          "sequence",
           "outcome",
           "reason",
+          "sequence",
           "type",
           "account",
           "id",
@@ -80,9 +80,9 @@ public final class LostDecision {
     boolean isOrder = type == RecordType.ORDER;
     boolean hasPrice = type.requiresField(RequestFields.QUANTITY);
     return List.of(
-        Long.toString(sequence),
         reason.outcome().toString(),
         reason.toString(),
+        Long.toString(sequence),
         formatName(type),
         AccountIds.format(request.getAccount()),
         request.getId(),

@@ -8,9 +8,11 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.control.RepliesDecoder;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
 import dev.orderpipe.protocol.site.SiteMap;
+import dev.orderpipe.protocol.site.Timeline;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.Transport;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -179,8 +181,9 @@ final class PartitionClient {
       replies.clear(); // Each site counts its own epochs.
       progress.restart(nowNs);
     }
-    if (!previous.lastLoss().equals(current.lastLoss())) {
-      dataLoss = journal.takeLoss(partition, previous.timeline(), current.lastLoss());
+    Optional<Timeline> fork = current.findDivergence(previous);
+    if (fork.isPresent()) {
+      dataLoss = journal.takeLoss(partition, current.timeline(), fork.get().forkSequence());
       forgetTimeline();
     }
     link.beginSending(context.access().principal());
@@ -198,6 +201,10 @@ final class PartitionClient {
     holderCheck = new HolderCheck(context, partition);
     calendar.forgetSequence();
     window.reportSessionLoss();
+  }
+
+  long findLossId(long sequence) {
+    return link.getSites().getMap().findLossId(sequence);
   }
 
   /** Returns each data loss once. */

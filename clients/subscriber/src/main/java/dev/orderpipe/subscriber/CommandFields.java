@@ -4,6 +4,7 @@ import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Money;
 import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.record.ActivateVersionDecoder;
+import dev.orderpipe.protocol.record.AdmissionChangedDecoder;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.EndOfDayDecoder;
 import dev.orderpipe.protocol.record.ExposureLimitDecoder;
@@ -15,7 +16,10 @@ import dev.orderpipe.protocol.record.MaxPriceAgeDecoder;
 import dev.orderpipe.protocol.record.OrderLimitDecoder;
 import dev.orderpipe.protocol.record.ResizeDecoder;
 import dev.orderpipe.protocol.record.ThrottleDecoder;
+import dev.orderpipe.protocol.record.TimelineStartedDecoder;
 import dev.orderpipe.protocol.record.VenueConfirmationDecoder;
+import dev.orderpipe.protocol.site.Admission;
+import dev.orderpipe.protocol.site.Timeline;
 import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.StringJoiner;
@@ -163,6 +167,30 @@ final class CommandFields {
                 VERSION);
     putOrigin(command.operator(), command.cause(), event);
     event.setting = "milliseconds=" + command.milliseconds();
+  }
+
+  static void putTimeline(BatchReader record, FeedEvent event) {
+    var started =
+        new TimelineStartedDecoder()
+            .wrap(
+                record.getBuffer(),
+                record.getBodyOffset(),
+                TimelineStartedDecoder.BLOCK_LENGTH,
+                VERSION);
+    event.setting =
+        "timeline=%s parent=%s data_loss=%s"
+            .formatted(
+                Timeline.formatId(started.timelineId()),
+                Timeline.formatId(started.parentId()),
+                started.losesData() != 0);
+  }
+
+  static void putAdmission(BatchReader record, FeedEvent event) {
+    byte code =
+        record
+            .getBuffer()
+            .getByte(record.getBodyOffset() + AdmissionChangedDecoder.admissionEncodingOffset());
+    event.setting = Admission.fromCode(code).name().toLowerCase(Locale.ROOT);
   }
 
   static void putOrigin(String operator, String cause, FeedEvent event) {

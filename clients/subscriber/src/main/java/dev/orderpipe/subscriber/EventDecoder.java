@@ -93,6 +93,8 @@ public final class EventDecoder {
       case THROTTLE -> CommandFields.putThrottle(record, event);
       case VENUE_CONFIRMATION -> CommandFields.putVenueConfirmation(record, event);
       case MAX_PRICE_AGE -> CommandFields.putMaxPriceAge(record, event);
+      case TIMELINE_STARTED -> CommandFields.putTimeline(record, event);
+      case ADMISSION_CHANGED -> CommandFields.putAdmission(record, event);
       case REFERENCE_PRICE -> putReferencePrice(record, event);
       case GATEWAY_REJECTION -> putGatewayRejection(record, event);
       case INVALID -> {}

@@ -33,6 +33,10 @@ public enum EventType {
   THROTTLE,
   VENUE_CONFIRMATION,
   MAX_PRICE_AGE,
+  /** A site started to decide, in a switchover, a promotion or a restore; see the setting. */
+  TIMELINE_STARTED,
+  /** An operator lifted the block that follows a data loss, for operators or for everyone. */
+  ADMISSION_CHANGED,
   /** A malformed record, or one that its session may not send. It has no fields. */
   INVALID;
 

@@ -14,6 +14,8 @@ import dev.orderpipe.protocol.site.SiteMap;
 import dev.orderpipe.protocol.site.SiteRole;
 import dev.orderpipe.protocol.site.Timeline;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The {@link SiteMap} of a log, and which of its sites holds this copy of the log. Both sites have
@@ -67,7 +69,7 @@ public final class SiteState {
 
   void applyRecord(SiteRecord record, long sequence) {
     Timeline timeline = map.timeline();
-    Timeline lastLoss = map.lastLoss();
+    List<Timeline> losses = new ArrayList<>(map.losses());
     Site primary = map.primary();
     Site standby = map.standby();
     int maxLagMillis = map.maxLagMillis();
@@ -99,7 +101,8 @@ public final class SiteState {
           standby = map.primary();
         }
         if (started.losesData()) {
-          lastLoss = timeline;
+          losses.subList(0, Math.max(0, losses.size() + 1 - SiteMap.MAX_LOSSES)).clear();
+          losses.add(timeline);
           admission = Admission.BLOCKED;
           maxLagMillis = 0; // The other site has failed.
         }
@@ -107,7 +110,7 @@ public final class SiteState {
     }
     map =
         new SiteMap(
-            sequence, timeline, lastLoss, primary, standby, maxLagMillis, sealedForId, admission);
+            sequence, timeline, losses, primary, standby, maxLagMillis, sealedForId, admission);
     localGeneration = isPrimary() ? timeline.getGeneration() : localGeneration;
   }
 
@@ -139,7 +142,7 @@ public final class SiteState {
         new SiteMap(
             map.version(),
             map.timeline(),
-            map.lastLoss(),
+            map.losses(),
             Site.NONE,
             Site.NONE,
             0,

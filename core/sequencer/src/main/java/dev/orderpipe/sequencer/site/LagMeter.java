@@ -9,8 +9,12 @@ import java.util.concurrent.TimeUnit;
  */
 final class LagMeter {
   private static final long UNKNOWN = Long.MIN_VALUE;
+  private static final long PEAK_PERIOD_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final long startNs;
+  private long periodEndNs;
+  private long periodPeakMillis;
+  private long previousPeakMillis;
   private long caughtUpNs = UNKNOWN;
   private long standbyTimestampMicros = UNKNOWN;
 
@@ -26,6 +30,17 @@ final class LagMeter {
   /** Sets the timestamp of the standby's last record. */
   void setStandbyTimestamp(long timestampMicros) {
     standbyTimestampMicros = timestampMicros;
+  }
+
+  /** Returns the highest {@code lagMillis} of this period and the previous one. */
+  long updatePeak(long lagMillis, long nowNs) {
+    if (nowNs >= periodEndNs) {
+      periodEndNs = nowNs + PEAK_PERIOD_NS;
+      previousPeakMillis = periodPeakMillis;
+      periodPeakMillis = 0;
+    }
+    periodPeakMillis = Math.max(periodPeakMillis, lagMillis);
+    return Math.max(periodPeakMillis, previousPeakMillis);
   }
 
   long computeLagMillis(long primaryClockMicros, long nowNs) {

@@ -16,6 +16,7 @@ import dev.orderpipe.protocol.slot.SiteMessage.Command;
 import dev.orderpipe.protocol.slot.SiteMessage.Status;
 import dev.orderpipe.sequencer.stream.LogAppender;
 import dev.orderpipe.sequencer.stream.Stamper;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -32,6 +33,8 @@ public final class Learner implements LogAppender {
   /** A promotion supersedes a switchover that began from the same timeline. */
   private static final int PROMOTION_GENERATION_STEP = 2;
 
+  private static final long CATCH_UP_LAG_MILLIS = 1000;
+
   private final ReplicatedLog log;
   private final ClusterMonitor monitor;
   private final Stamper stamper;
@@ -46,6 +49,10 @@ public final class Learner implements LogAppender {
   private long lastDigest;
   private boolean hasOtherHistory;
   private boolean isPromotionDue;
+
+  // The first entry that was copied with a lag above CATCH_UP_LAG_MILLIS; 0 while the lag is lower.
+  private long catchUpSequence;
+  private long catchUpStartNs;
 
   /** {@code rewindAction} restarts the stages from the stable checkpoint without a log entry. */
   public Learner(
@@ -103,11 +110,33 @@ public final class Learner implements LogAppender {
         && (startTimelineIfDue() || copyNextEntry())) {
       batchCount++;
     }
+    if (batchCount > 0) {
+      reportCatchUp(nowNs);
+    }
     Status source = agent.findLastStatus();
     if (source != null && isFollowing()) {
       fetcher.requestEntries(agent.getOtherSite(), source, nowNs);
     }
     return batchCount;
+  }
+
+  private void reportCatchUp(long nowNs) {
+    long sequence = stamper.getState().getLastSequence();
+    Status source = agent.findLastStatus();
+    boolean isBehind =
+        agent.getLagMillis() > CATCH_UP_LAG_MILLIS
+            && source != null
+            && sequence < source.lastSequence();
+    if (isBehind && catchUpSequence == 0) {
+      catchUpSequence = sequence;
+      catchUpStartNs = nowNs;
+    } else if (!isBehind && catchUpSequence != 0) {
+      LOG.info(
+          "Caught up with {} records in {} ms",
+          sequence - catchUpSequence,
+          TimeUnit.NANOSECONDS.toMillis(nowNs - catchUpStartNs));
+      catchUpSequence = 0;
+    }
   }
 
   private boolean startTimelineIfDue() {

@@ -42,6 +42,7 @@ public final class SiteAgent implements SlotChannel.SiteListener {
   private final Clock clock;
   private final Metrics metrics;
   private final AtomicLong lagMillis;
+  private final AtomicLong peakLagMillis;
 
   /** The newest map that any site is known to have committed. */
   private SiteMap newestMap = SiteMap.INITIAL;
@@ -71,6 +72,7 @@ public final class SiteAgent implements SlotChannel.SiteListener {
     metrics = environment.getMetrics();
     SiteMetrics.NAMES.forEach(metrics::register);
     lagMillis = metrics.register(SiteMetrics.LAG_MILLIS);
+    peakLagMillis = metrics.register(SiteMetrics.PEAK_LAG_MILLIS);
     remoteNs = clock.getMonotonicNs();
     lag = new LagMeter(remoteNs);
     channel.setSiteListener(this);
@@ -82,9 +84,11 @@ public final class SiteAgent implements SlotChannel.SiteListener {
     adoptMap(getCommittedMap());
     if (!getOtherSite().exists()) {
       lagMillis.set(0);
+      peakLagMillis.set(0);
       return;
     }
     lagMillis.set(measureLagMillis(nowNs));
+    peakLagMillis.set(lag.updatePeak(lagMillis.get(), nowNs));
     long intervalNs =
         sentSequence == committed.getLastSequence()
             ? IDLE_STATUS_INTERVAL_NS

@@ -16,6 +16,10 @@ public final class SiteMetrics {
 
   public static final String HAS_STANDBY = "site_has_standby";
   public static final String LAG_MILLIS = "site_standby_lag_milliseconds";
+
+  /** The highest lag in the last one to two seconds, so that a scrape each second misses none. */
+  public static final String PEAK_LAG_MILLIS = "site_standby_peak_lag_milliseconds";
+
   public static final String MAX_LAG_MILLIS = "site_standby_max_lag_milliseconds";
 
   /** 1 at a standby's leader whose log or digests differ from the primary's. */
@@ -26,7 +30,15 @@ public final class SiteMetrics {
 
   public static final List<String> NAMES =
       List.of(
-          ROLE, TIMELINE_ID, ADMISSION, HAS_STANDBY, LAG_MILLIS, MAX_LAG_MILLIS, DIVERGED, HAS_GAP);
+          ROLE,
+          TIMELINE_ID,
+          ADMISSION,
+          HAS_STANDBY,
+          LAG_MILLIS,
+          PEAK_LAG_MILLIS,
+          MAX_LAG_MILLIS,
+          DIVERGED,
+          HAS_GAP);
 
   private SiteMetrics() {}
 }

@@ -49,10 +49,12 @@ public final class SitePolicy implements Policy {
       registeredTable = hasAddresses ? state.getSlotTable() : registeredTable;
     }
     Command command = agent.pollCommand(map);
-    return command == null || !state.acceptsSessions() ? null : executeCommand(command, map);
+    return command == null || !state.acceptsSessions()
+        ? null
+        : executeCommand(command, map, state.getLastSequence());
   }
 
-  private @Nullable SiteRecord executeCommand(Command command, SiteMap map) {
+  private @Nullable SiteRecord executeCommand(Command command, SiteMap map, long lastSequence) {
     return switch (command.action()) {
       case ADD_STANDBY -> selectRegistration(command.standby(), map);
       case REMOVE_STANDBY -> map.standby().exists() ? new StandbyRemoved() : null;
@@ -60,7 +62,8 @@ public final class SitePolicy implements Policy {
           map.standby().exists() && command.maxLagMillis() >= 0
               ? new StandbyLagLimit(command.maxLagMillis())
               : null;
-      case SEAL -> isStandbyReady(map) ? new SiteSealed(SiteMap.SEALED_FOR_STANDBY) : null;
+      case SEAL ->
+          isStandbyReady(map, lastSequence) ? new SiteSealed(SiteMap.SEALED_FOR_STANDBY) : null;
       case ADMIT_OPERATORS ->
           map.admission() == Admission.BLOCKED
               ? new AdmissionChanged(Admission.OPERATORS_ONLY)
@@ -79,11 +82,15 @@ public final class SitePolicy implements Policy {
     return new SiteRegistered(map.primary().exists() ? standby : agent.getLocalSite());
   }
 
-  private boolean isStandbyReady(SiteMap map) {
+  /**
+   * A standby is ahead only if this site has lost entries, and then it could never copy the seal.
+   */
+  private boolean isStandbyReady(SiteMap map, long lastSequence) {
     Status standby = agent.findRecentStatus();
     return standby != null
         && standby.available()
         && standby.map().equals(map)
+        && standby.lastSequence() <= lastSequence
         && agent.getLagMillis() <= MAX_SWITCHOVER_LAG_MILLIS;
   }
 }

@@ -20,7 +20,8 @@ public final class ReconcileCommand implements Callable<Integer> {
   @Option(
       names = "--operators-only",
       description =
-          "Lift it only for 'submit', to enter lost requests again before any client can.")
+          "Lift it only for 'submit' and 'replay --as-operator', to enter lost requests again"
+              + " before any client can.")
   private boolean admitsOnlyOperators;
 
   @Override

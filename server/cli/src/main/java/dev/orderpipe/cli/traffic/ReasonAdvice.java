@@ -22,6 +22,8 @@ final class ReasonAdvice {
               + " a trading day.";
       case ORDER_DAY_REQUIRED ->
           "Nothing was executed: send the fill with the trading day of its order as its order day.";
+      case RECONCILING ->
+          "Nothing was executed: after a data loss, orders and withdrawals wait for 'reconcile'.";
       case LATE_FILL ->
           "The fill was added, but released nothing: no open order has its order ID and order day.";
       default -> null;

@@ -73,10 +73,16 @@ public final class ReplayCommand implements Callable<Integer> {
       description = "Accept IDs that look like reformatted numbers, such as 1234.0 or 1.23E+11.")
   private boolean hasExactIds;
 
+  @Option(
+      names = "--as-operator",
+      description = "Send all rows in one operator session, which fences no gateway.")
+  private boolean asOperator;
+
   @Override
   public Integer call() throws IOException {
     ReplaySettings settings =
-        new ReplaySettings(timeoutOption.getTimeout(), refuseOverload, takeOver.isSet());
+        new ReplaySettings(
+            timeoutOption.getTimeout(), refuseOverload, takeOver.isSet(), asOperator);
     ReplayProgress progress = new ReplayProgress(spec.commandLine().getErr());
     try (RequestFile requests = readRequests(progress);
         OutputFile results = new OutputFile(resultFile);

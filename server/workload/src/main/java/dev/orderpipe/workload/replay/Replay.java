@@ -5,6 +5,7 @@ import dev.orderpipe.client.Request;
 import dev.orderpipe.client.SessionRefusedException;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.workload.history.Answer;
 import dev.orderpipe.workload.history.AnswerCounts;
@@ -105,7 +106,7 @@ public final class Replay implements AutoCloseable {
     loop =
         new GatewayLoop(
             directory,
-            requests.getGatewayIds(),
+            settings.asOperator() ? new int[] {Principals.OPERATOR} : requests.getGatewayIds(),
             settings.toGatewaySettings(),
             GatewayGroup.DEFAULT_TICK,
             /* sharesSockets= */ true);

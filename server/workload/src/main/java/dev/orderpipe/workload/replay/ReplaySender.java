@@ -4,6 +4,7 @@ import dev.orderpipe.client.Gateway;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.workload.history.Answer;
 import dev.orderpipe.workload.history.History;
 import dev.orderpipe.workload.send.GatewayGroup;
@@ -49,7 +50,8 @@ final class ReplaySender implements RequestSource {
             history.reserveNumbers(Math.min(limit, answeredCount + settings.getMaxPendingRows()));
         nextNumber < end && nextDeadlineNs <= nowNs;
         nextNumber++) {
-      Gateway gateway = gateways.getGateway(row.gatewayId);
+      Gateway gateway =
+          gateways.getGateway(settings.asOperator() ? Principals.OPERATOR : row.gatewayId);
       Reason refusal =
           maySend ? gateway.submit(row.toRequest(request), nextNumber) : Reason.UNAVAILABLE;
       if (refusal == Reason.OVERLOADED && !settings.refusesOverload()) {

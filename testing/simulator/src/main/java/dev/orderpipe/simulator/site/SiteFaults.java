@@ -65,10 +65,13 @@ public final class SiteFaults {
     random = simulation.createRandom();
   }
 
-  /** Schedules one random fault of either site, which starts within {@code maxDelay}. */
+  /**
+   * Schedules one random fault of either site, which starts within {@code maxDelay}. {@code second}
+   * may be empty.
+   */
   public void scheduleFault(List<Target> first, List<Target> second, Duration maxDelay) {
     activeCount++;
-    boolean hitsFirst = random.nextBoolean();
+    boolean hitsFirst = second.isEmpty() || random.nextBoolean();
     Kind kind = Draws.drawElement(random, List.of(Kind.values()));
     Duration delay =
         Duration.ofNanos(

@@ -13,7 +13,7 @@ import dev.orderpipe.simulator.check.CheckFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** Runs the production {@link SiteOperation}s, each in a new process. */
 public record SiteOperator(Simulation simulation, Key nodeKey) {
@@ -22,28 +22,27 @@ public record SiteOperator(Simulation simulation, Key nodeKey) {
 
   /** Returns the leader's status that met the goal. */
   public Status runPlan(ClusterConfig site, Plan plan) {
-    return tryPlan(site, plan, TIMEOUT)
-        .orElseThrow(
-            () ->
-                new CheckFailure(
-                    SiteOperator.class,
-                    plan.action()
-                        + " at site "
-                        + site.site()
-                        + " has not met its goal; the status is "
-                        + tryPlan(site, Plan.waitUntil(_ -> true), TIMEOUT)));
+    return runPlanUntil(site, plan, () -> false).findStatus(0).orElseThrow();
   }
 
-  /** Kills the command after {@code timeout}. */
-  public Optional<Status> tryPlan(ClusterConfig site, Plan plan, Duration timeout) {
+  /** Kills the command as soon as {@code interruption} holds. */
+  public SiteOperation runPlanUntil(ClusterConfig site, Plan plan, BooleanSupplier interruption) {
     SimulatedProcess process = simulation.createProcess("site-operator");
     try {
       SiteOperation operation =
           new SiteOperation(process, site, nodeKey.deriveClientKey(Principals.OPERATOR), plan);
       process.start(operation);
-      return simulation.runUntil(operation::isFinished, timeout)
-          ? operation.findStatus(0)
-          : Optional.empty();
+      if (!simulation.runUntil(
+          () -> operation.isFinished() || interruption.getAsBoolean(), TIMEOUT)) {
+        throw new CheckFailure(
+            SiteOperator.class,
+            plan.action()
+                + " at site "
+                + site.site()
+                + " has not met its goal: "
+                + operation.findStatus(0));
+      }
+      return operation;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } finally {

@@ -69,6 +69,11 @@ public final class RiskBenchmark implements Agent, Callable<Integer> {
   @Option(names = "--checkpoints", description = "How many to time once the state has its size.")
   private int checkpointCount = 4;
 
+  @Option(
+      names = "--brokerage",
+      description = "Cash accounts, all controls and venue confirmation.")
+  private boolean isBrokerage;
+
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new RiskBenchmark()).execute(arguments));
   }
@@ -101,7 +106,10 @@ public final class RiskBenchmark implements Agent, Callable<Integer> {
 
   private void runBatches(SystemEnvironment environment, TimedStage risk, TimedStage reply)
       throws IOException {
-    ForwardedTraffic traffic = new ForwardedTraffic(accountCount, openOrderCount, hotPercent);
+    ForwardedTraffic traffic =
+        isBrokerage
+            ? new ForwardedBrokerageTraffic(accountCount, openOrderCount, hotPercent)
+            : new ForwardedStandardTraffic(accountCount, openOrderCount, hotPercent);
     BatchReader batch = traffic.createFirstBatch();
     for (int timedCount = 0; timedCount < checkpointCount; ) {
       boolean isFilled = traffic.isFilled();
@@ -110,7 +118,10 @@ public final class RiskBenchmark implements Agent, Callable<Integer> {
         while (replies.next()) {
           byte reason = StageOutputs.getReplyReason(replies);
           Invariants.check(
-              reason == Reason.OK.code(), "it is accepted", replies.getSequence(), reason);
+              reason == Reason.OK.code() || reason == Reason.PENDING.code(),
+              "it is accepted",
+              replies.getSequence(),
+              reason);
         }
         environment.runCycle(this);
       }
@@ -195,12 +206,13 @@ public final class RiskBenchmark implements Agent, Callable<Integer> {
 
     void printTimes(String phase) {
       System.out.printf(
-          "stage=%s phase=%s mean_request_ns=%.0f median_request_ns=%d batch_p99_us=%d"
-              + " batch_max_us=%d batch_max_cpu_us=%d snapshot_start_us=%d snapshot_ms=%d"
-              + " newest_file_mb=%d%n",
+          "stage=%s phase=%s mean_request_ns=%.0f p10_request_ns=%d median_request_ns=%d"
+              + " batch_p99_us=%d batch_max_us=%d batch_max_cpu_us=%d snapshot_start_us=%d"
+              + " snapshot_ms=%d newest_file_mb=%d%n",
           role,
           phase,
           batchNs.getMean() / BATCH_SIZE,
+          batchNs.getValueAtPercentile(10) / BATCH_SIZE,
           batchNs.getValueAtPercentile(50) / BATCH_SIZE,
           batchNs.getValueAtPercentile(99) / 1000,
           batchNs.getMaxValue() / 1000,

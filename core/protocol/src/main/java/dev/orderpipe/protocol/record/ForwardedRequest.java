@@ -25,7 +25,7 @@ import java.util.Arrays;
  * variant        1 byte    only with HAS_EXTENSION, which a replace always has
  * </pre>
  */
-public final class ForwardedRequest {
+public class ForwardedRequest {
   public static final int SYMBOL_WORD_COUNT = Limits.MAX_SYMBOL_LENGTH / Long.BYTES;
 
   private static final int DAY_OFFSET = 2;
@@ -67,7 +67,7 @@ public final class ForwardedRequest {
   static final int OPEN_ACCOUNT_CODE = 74;
   static final int SET_ACCOUNT_STATUS_CODE = 75;
   static final int SET_BALANCE_CODE = 76;
-  static final int SET_POSITION_CODE = 77;
+  public static final int SET_POSITION_CODE = 77;
   private static final int END_CODE = 80;
 
   /** With the epoch day in its upper half. */
@@ -188,17 +188,6 @@ public final class ForwardedRequest {
   /** Returns whether {@code typeCode} is that of a forwarded request. */
   public static boolean isForwarded(int typeCode) {
     return typeCode >= ORDER_CODE && typeCode < END_CODE;
-  }
-
-  /** Returns the account of the forwarded request whose body is at {@code bodyOffset}. */
-  public static long readAccount(byte[] source, int bodyOffset, int typeCode) {
-    int length = decodeLength(source[bodyOffset]);
-    return getLongBefore(source, getAccountOffset(typeCode, bodyOffset) + length, length);
-  }
-
-  /** Like {@link #readAccount}. The result is arbitrary for a type without an order key. */
-  public static long readKeyHigh(byte[] source, int bodyOffset, int typeCode) {
-    return ByteArrays.getLong(source, getKeyOffset(typeCode, bodyOffset));
   }
 
   /** For fault tests: makes the request that {@code input} is on name an unknown account. */

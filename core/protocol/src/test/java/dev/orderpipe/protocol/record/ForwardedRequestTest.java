@@ -68,10 +68,6 @@ class ForwardedRequestTest {
               request.getQuantity(),
               request.getPriceOrAmount(),
               request.getClientHash());
-      assertThat(
-              ForwardedRequest.readAccount(
-                  exact.byteArray(), input.getBodyOffset(), input.getType()))
-          .isEqualTo(numbers[0]);
       assertThat(request.getKeyHigh() == key && request.getKeyLow() == (int) ~key)
           .isEqualTo(hasKey);
       assertThat(request.getEpochDay()).isEqualTo(day);

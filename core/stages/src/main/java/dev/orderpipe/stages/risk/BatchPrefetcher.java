@@ -1,17 +1,17 @@
 package dev.orderpipe.stages.risk;
 
+import static dev.orderpipe.stages.table.LongTable.ABSENT;
 import static dev.orderpipe.stages.table.RowPrefetcher.MAX_KEY_COUNT;
 
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.protocol.record.KillScope;
-import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowPrefetcher;
+import java.util.Arrays;
 
 /**
- * Runs ahead of the rules: reads the keys of a group of records into columns, and loads their rows
- * into the processor cache, in one pass per dependent cache miss. It changes no state. The getters
- * take the index of a forwarded request among the group's records.
+ * Runs ahead of the rules: decodes a group of records, and loads the rows of their accounts and
+ * orders into the processor cache, in one pass per dependent cache miss. It changes no state.
  */
 final class BatchPrefetcher {
   /** So few rows stay in the processor cache. */
@@ -23,31 +23,34 @@ final class BatchPrefetcher {
   private final RowPrefetcher orders;
   private final RowPrefetcher fillTotals;
   private final RowPrefetcher controls;
+  private final BrokeragePrefetcher brokerage;
 
   // By record. One that is no forwarded request has the keys 0.
+  private final PlannedRequest[] requests = new PlannedRequest[MAX_KEY_COUNT];
   private final long[] accountKeys = new long[MAX_KEY_COUNT];
   private final long[] orderKeys = new long[MAX_KEY_COUNT];
   private final int[] accountRows = new int[MAX_KEY_COUNT];
-  private final int[] keyHashes;
-
-  /** By record, if that is a cancel or a fill. */
   private final int[] orderRows = new int[MAX_KEY_COUNT];
 
   // Selections of the records. An element is written before it is known to count.
-  private final int[] cancelAndFillIndexes = new int[MAX_KEY_COUNT + 1];
+  private final int[] namingIndexes = new int[MAX_KEY_COUNT + 1];
   private final int[] uncachedAccountIndexes = new int[MAX_KEY_COUNT + 1];
   private final long[] uncachedAccountKeys = new long[MAX_KEY_COUNT + 1];
   private final long[] fillKeys = new long[MAX_KEY_COUNT];
-  private int cancelAndFillCount;
+
+  /** The number of requests that name an order. */
+  private int namingCount;
+
   private int fillCount;
 
-  BatchPrefetcher(RiskTables tables, RiskState state) {
+  BatchPrefetcher(RiskState state) {
     this.state = state;
-    accounts = new RowPrefetcher(tables.accounts());
-    orders = new RowPrefetcher(tables.orders());
-    fillTotals = new RowPrefetcher(tables.fillTotals());
-    controls = new RowPrefetcher(tables.controls());
-    keyHashes = orders.getHashes();
+    accounts = new RowPrefetcher(state.tables.accounts());
+    orders = new RowPrefetcher(state.tables.orders());
+    fillTotals = new RowPrefetcher(state.tables.fillTotals());
+    controls = new RowPrefetcher(state.tables.controls());
+    brokerage = new BrokeragePrefetcher(state);
+    Arrays.setAll(requests, _ -> new PlannedRequest());
   }
 
   void beginBatch(BatchReader batch) {
@@ -56,14 +59,15 @@ final class BatchPrefetcher {
 
   /** Prefetches for the next records, and returns their number, which is 0 after the last one. */
   int prefetchGroup() {
-    int count = readKeys();
+    int count = readRequests();
     if (count == 0) {
       return 0;
     }
     loadAccounts(count);
     orders.loadIndexEntries(orderKeys, count);
-    int[] rows = orders.findCandidateRows(cancelAndFillIndexes, cancelAndFillCount, orderRows);
-    orders.loadRows(rows, cancelAndFillCount);
+    Arrays.fill(orderRows, 0, count, ABSENT);
+    orders.loadRows(orders.findCandidateRows(namingIndexes, namingCount, orderRows), namingCount);
+    storeCandidates(count);
     if (fillCount > 0) {
       fillTotals.loadIndexEntries(fillKeys, fillCount);
     }
@@ -71,54 +75,48 @@ final class BatchPrefetcher {
       controls.loadIndexEntries(accountKeys, count);
       controls.loadRows(controls.findCandidateRows(), count);
     }
+    if (brokerage.isNeeded()) {
+      brokerage.prefetchGroup(requests, count);
+    }
     return count;
   }
 
-  /** Returns the probable row of the request's account, or {@link LongTable#ABSENT}. */
-  int getAccountRow(int index) {
-    return accountRows[index];
+  /** Returns the records of the last group. */
+  PlannedRequest[] getRequests() {
+    return requests;
   }
 
-  /** Returns the hash of the order key of an order, a cancel or a fill. */
-  int getKeyHash(int index) {
-    return keyHashes[index];
-  }
-
-  /** Returns the probable row of the order of a cancel or a fill, or {@link LongTable#ABSENT}. */
-  int getOrderRow(int index) {
-    return orderRows[index];
-  }
-
-  private int readKeys() {
+  private int readRequests() {
     BatchReader input = lookahead;
-    byte[] bytes = input.getBuffer().byteArray();
+    PlannedRequest[] planned = requests;
     long[] accountColumn = accountKeys;
     long[] orderColumn = orderKeys;
-    int[] selection = cancelAndFillIndexes;
+    int[] selection = namingIndexes;
     int selectedCount = 0;
     int count = 0;
     fillCount = 0;
     for (; count < MAX_KEY_COUNT && input.next(); count++) {
+      PlannedRequest request = planned[count];
       int type = input.getType();
       long account = 0;
       long rowKey = 0;
+      request.type = type;
       if (ForwardedRequest.isForwarded(type)) {
-        int bodyOffset = input.getBodyOffset();
-        account = ForwardedRequest.readAccount(bytes, bodyOffset, type);
-        rowKey = OrderRows.toRowKey(ForwardedRequest.readKeyHigh(bytes, bodyOffset, type));
+        request.read(input);
+        request.sessionId = input.getSessionId();
+        request.sequence = input.getSequence();
+        account = request.getAccount();
+        rowKey = OrderRows.toRowKey(request.getKeyHigh());
       }
       accountColumn[count] = account;
       orderColumn[count] = rowKey;
       selection[selectedCount] = count;
-      // 1 for a cancel, and else 0. A branch on that would be mispredicted.
-      selectedCount += ((type ^ ForwardedRequest.CANCEL_CODE) - 1) >>> (Integer.SIZE - 1);
-      if (type >= ForwardedRequest.FILL_CODE && type <= ForwardedRequest.VENUE_REJECT_CODE) {
-        selectedCount++;
-        fillKeys[fillCount] = rowKey;
-        fillCount += type == ForwardedRequest.FILL_CODE ? 1 : 0;
+      selectedCount += PlannedRequest.countNaming(type);
+      if (type == ForwardedRequest.FILL_CODE) {
+        fillKeys[fillCount++] = rowKey;
       }
     }
-    cancelAndFillCount = selectedCount;
+    namingCount = selectedCount;
     return count;
   }
 
@@ -143,5 +141,21 @@ final class BatchPrefetcher {
       rows[selection[i]] = candidateRows[i];
     }
     accounts.loadRows(rows, count);
+  }
+
+  private void storeCandidates(int count) {
+    PlannedRequest[] planned = requests;
+    int[] accountColumn = accountRows;
+    int[] orderColumn = orderRows;
+    int[] hashes = orders.getHashes();
+    for (int i = 0; i < count; i++) {
+      PlannedRequest request = planned[i];
+      request.accountRow = accountColumn[i];
+      request.keyHash = hashes[i];
+      request.orderRow = orderColumn[i];
+      request.instrumentRow = ABSENT;
+      request.positionRow = ABSENT;
+      request.valueHash = 0;
+    }
   }
 }

@@ -106,6 +106,11 @@ final class Controls {
     return isEmpty;
   }
 
+  /** Returns whether any account may have a limit of duplicates. */
+  boolean mayLimitDuplicates() {
+    return MAX_DUPLICATES.read(firm) != 0 || getRowCount(KillScope.ACCOUNT) > 0;
+  }
+
   boolean isFirmKilled() {
     return KILL_SWITCH.read(firm) != 0;
   }

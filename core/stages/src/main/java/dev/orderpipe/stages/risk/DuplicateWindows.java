@@ -1,6 +1,7 @@
 package dev.orderpipe.stages.risk;
 
 import dev.orderpipe.protocol.BatchDigest;
+import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowCursor;
 
@@ -23,8 +24,6 @@ final class DuplicateWindows extends RowCursor {
   /** Starts with the selected key. */
   private final long[] newRow = new long[COLUMN_COUNT];
 
-  private int keyHash;
-
   DuplicateWindows(LongTable table, RiskSettings settings) {
     super(table);
     this.settings = settings;
@@ -32,9 +31,11 @@ final class DuplicateWindows extends RowCursor {
   }
 
   /** {@code symbolKey} is from {@link Instruments#toRowKey}. The result is not 0. */
-  static long hashValues(long account, long symbolKey, int sideCode, long quantity, long limit) {
-    long first = BatchDigest.HASHER.hashLongLongLongToLong(account, symbolKey, sideCode);
-    return BatchDigest.HASHER.hashLongLongLongToLong(first, quantity, limit) | 1;
+  static long hashValues(ForwardedRequest order, long symbolKey, int sideCode) {
+    long first = BatchDigest.HASHER.hashLongLongLongToLong(order.getAccount(), symbolKey, sideCode);
+    return BatchDigest.HASHER.hashLongLongLongToLong(
+            first, order.getQuantity(), order.getPriceOrAmount())
+        | 1;
   }
 
   int getCount() {
@@ -45,8 +46,7 @@ final class DuplicateWindows extends RowCursor {
   long selectWindow(long account, long valueHash, long nowMicros) {
     newRow[VALUE_HASH] = valueHash;
     newRow[ACCOUNT] = account;
-    keyHash = table.hashKey(valueHash);
-    moveTo(table.findHashedRow(keyHash, valueHash, account));
+    moveTo(table.findRow(valueHash, account));
     return WINDOW.getCount(this, nowMicros);
   }
 

@@ -56,6 +56,10 @@ final class Instruments extends RowCursor {
     return second == 0 ? first : first ^ hashSuffix(second, third);
   }
 
+  static long toRowKey(ForwardedRequest request) {
+    return toRowKey(request.getSymbolWord(0), request.getSymbolWord(1), request.getSymbolWord(2));
+  }
+
   int getCount() {
     return table.size();
   }
@@ -68,11 +72,14 @@ final class Instruments extends RowCursor {
     moveTo(table.getRowAt(ordinal));
   }
 
-  void selectSymbol(ForwardedRequest request) {
-    if (request.getSymbolLength() <= Long.BYTES) {
-      selectSymbol(request.getSymbolWord(0), 0, 0);
-    } else {
-      selectSymbol(request.getSymbolWord(0), request.getSymbolWord(1), request.getSymbolWord(2));
+  void selectSymbol(PlannedRequest request) {
+    long first = request.getSymbolWord(0);
+    if (request.getSymbolLength() > Long.BYTES) {
+      selectSymbol(first, request.getSymbolWord(1), request.getSymbolWord(2));
+    } else if (request.instrumentRow == ABSENT
+        || first == 0
+        || moveTo(request.instrumentRow).getValue(MIXED_FIRST_WORD) != first) {
+      selectSymbol(first, 0, 0);
     }
   }
 

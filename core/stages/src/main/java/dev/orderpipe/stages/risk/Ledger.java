@@ -1,7 +1,5 @@
 package dev.orderpipe.stages.risk;
 
-import static dev.orderpipe.stages.table.LongTable.ABSENT;
-
 import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.OrderValues;
 import dev.orderpipe.protocol.Quantities;
@@ -26,7 +24,8 @@ final class Ledger {
   }
 
   /** Is the only request whose account need not exist. */
-  Reason decideOpenAccount(long account, AccountType type, boolean exists) {
+  Reason decideOpenAccount(ForwardedRequest request, boolean exists) {
+    long account = request.getAccount();
     if (!exists && !(AccountIds.isNamed(account) && settings.isInPartition(account))) {
       return Reason.UNKNOWN_ACCOUNT;
     }
@@ -36,7 +35,7 @@ final class Ledger {
     if (!accounts.ensureRow(account)) {
       return Reason.TOO_MANY_ACCOUNTS;
     }
-    accounts.openAccount(type);
+    accounts.openAccount(AccountType.get(request.getVariant()));
     return Reason.OK;
   }
 
@@ -82,13 +81,13 @@ final class Ledger {
     return Reason.OK;
   }
 
-  Reason decidePosition(ForwardedRequest load) {
+  Reason decidePosition(PlannedRequest load) {
     if (!accounts.isCash()) {
       return Reason.WRONG_ACCOUNT_TYPE;
     }
     boolean isShort = load.getSideCode() == Side.SELL_SHORT.value();
     instruments.selectSymbol(load);
-    position.selectPosition(isShort, ABSENT);
+    position.selectPosition(isShort, load.positionRow);
     long millionths = Quantities.toMillionths(load.getQuantity());
     if (millionths == position.getQuantity()) {
       return Reason.OK;

@@ -59,7 +59,16 @@ final class OpenOrders extends OrderRows {
     return table.hashKey(toRowKey(keyHigh));
   }
 
-  /** Like the other overload, without a prefetch. */
+  boolean selectOrder(PlannedRequest request) {
+    return selectOrder(
+        request.getKeyHigh(),
+        request.getKeyLow(),
+        request.keyHash,
+        request.orderRow,
+        request.sequence);
+  }
+
+  /** Like the other overloads, without a prefetch. */
   boolean selectOrder(long keyHigh, int keyLow, long sequence) {
     return selectOrder(keyHigh, keyLow, hashKey(keyHigh), ABSENT, sequence);
   }
@@ -71,7 +80,7 @@ final class OpenOrders extends OrderRows {
    * @param candidateRow is probably the order's row, or is {@link LongTable#ABSENT}
    * @param sequence that of the record that is being applied
    */
-  boolean selectOrder(long keyHigh, int keyLow, int hash, int candidateRow, long sequence) {
+  private boolean selectOrder(long keyHigh, int keyLow, int hash, int candidateRow, long sequence) {
     keyHash = hash;
     nameRow = ABSENT;
     long rowKey = toRowKey(keyHigh);

@@ -10,7 +10,6 @@ import dev.orderpipe.protocol.Prices;
 import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.AccountStatus;
-import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.protocol.record.InstrumentStatus;
 import dev.orderpipe.protocol.record.Side;
 
@@ -50,7 +49,7 @@ final class OrderChecks {
   }
 
   /** Makes the checks through 14. The request's price is 0 for a market order. */
-  Reason checkControls(ForwardedRequest request, int sideCode, boolean isCovering, int sessionId) {
+  Reason checkControls(PlannedRequest request, int sideCode, boolean isCovering) {
     if (!accounts.isActive() && !isAllowedByStatus(sideCode, isCovering)) {
       return accounts.getStatus() == AccountStatus.CLOSED
           ? Reason.ACCOUNT_CLOSED
@@ -59,7 +58,7 @@ final class OrderChecks {
     hasClientRow = clients.selectClient(request.getClientHash());
     boolean hasLimits = !controls.isEmpty();
     if ((hasClientRow && clients.isKilled())
-        || (hasLimits && controls.selectAccount(request.getAccount(), sessionId))) {
+        || (hasLimits && controls.selectAccount(request.getAccount(), request.sessionId))) {
       return Reason.KILL_SWITCH;
     }
     unitValue = request.getPriceOrAmount();
@@ -114,7 +113,7 @@ final class OrderChecks {
         && (isCovering || sideCode == Side.SELL.value());
   }
 
-  private Reason checkInstrument(ForwardedRequest request, int sideCode) {
+  private Reason checkInstrument(PlannedRequest request, int sideCode) {
     Instruments symbol = instruments;
     if (!symbol.isListed() && listedCount.get() > 0) {
       return Reason.UNKNOWN_SYMBOL;
@@ -127,6 +126,9 @@ final class OrderChecks {
         && !symbol.isShortable()
         && (symbol.isListed() || accounts.isCash())) {
       return Reason.NOT_SHORTABLE;
+    }
+    if (sideCode == Side.SELL_SHORT.value() && accounts.isCash() && symbol.getPrice() == 0) {
+      return Reason.NO_REFERENCE_PRICE;
     }
     Reason reason = unitValue == 0 ? valueMarketOrder() : valueLimitOrder(sideCode);
     if (reason != Reason.OK) {
@@ -164,7 +166,7 @@ final class OrderChecks {
         : Reason.PRICE_COLLAR;
   }
 
-  private Reason checkLimits(ForwardedRequest request, int sideCode) {
+  private Reason checkLimits(PlannedRequest request, int sideCode) {
     long maxQuantity = controls.getOrderLimit(MAX_QUANTITY);
     if (maxQuantity != 0 && Quantities.compare(request.getQuantity(), maxQuantity) > 0) {
       return Reason.QUANTITY_LIMIT;
@@ -181,16 +183,12 @@ final class OrderChecks {
     return hasClientRow && clients.isThrottled(nowMicros) ? Reason.THROTTLED : Reason.OK;
   }
 
-  private long countDuplicates(ForwardedRequest request, int sideCode) {
-    long account = request.getAccount();
+  private long countDuplicates(PlannedRequest request, int sideCode) {
     long valueHash =
-        DuplicateWindows.hashValues(
-            account,
-            instruments.getRowKey(),
-            sideCode,
-            request.getQuantity(),
-            request.getPriceOrAmount());
-    return duplicates.selectWindow(account, valueHash, nowMicros);
+        request.valueHash != 0
+            ? request.valueHash
+            : DuplicateWindows.hashValues(request, instruments.getRowKey(), sideCode);
+    return duplicates.selectWindow(request.getAccount(), valueHash, nowMicros);
   }
 
   private static boolean isWithinCollar(long limit, long reference, long collar) {

@@ -2,23 +2,19 @@ package dev.orderpipe.stages.risk;
 
 import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
-import dev.orderpipe.protocol.ByteArrays;
 import dev.orderpipe.stages.table.LongTable;
 import java.util.Arrays;
 
 /**
  * Finds an account's orders without a list, whose links would cost every order and cancel two cache
- * misses. It has 16 bits of the account's row for each ordinal of the orders' table, and a search
- * compares four at a time. It is derived from the rows, and a vacated row keeps its tag.
+ * misses. It has 16 bits of the account's row for each ordinal of the orders' table, which a search
+ * reads instead of the rows. It is derived from the rows, and a vacated row keeps its tag.
  */
 final class OrderOwners {
   private static final int CHUNK_BITS = 14;
   private static final int CHUNK_MASK = (1 << CHUNK_BITS) - 1;
-  private static final int TAGS_PER_WORD = Long.BYTES / Short.BYTES;
-  private static final long LOWEST_BITS = 0x0001_0001_0001_0001L;
-  private static final long HIGHEST_BITS = LOWEST_BITS << (Short.SIZE - 1);
 
-  private byte[][] chunks = {};
+  private char[][] chunks = {};
 
   /** {@code ordinal} is at most one more than the highest one so far. */
   void setOwner(int ordinal, int accountRow) {
@@ -26,7 +22,7 @@ final class OrderOwners {
     if (index == chunks.length) {
       addChunk();
     }
-    ByteArrays.putShort(chunks[index], toOffset(ordinal), (short) computeTag(accountRow));
+    chunks[index][ordinal & CHUNK_MASK] = computeTag(accountRow);
   }
 
   /**
@@ -34,38 +30,26 @@ final class OrderOwners {
    * accountRow}, or {@link LongTable#ABSENT}.
    */
   int findPreviousCandidate(int accountRow, int start, int end) {
-    int tag = computeTag(accountRow);
-    int ordinal = end - 1;
-    while (ordinal >= start) {
-      byte[] chunk = chunks[ordinal >>> CHUNK_BITS];
-      int firstOrdinal = Math.max(start, ordinal & ~CHUNK_MASK);
-      while (ordinal - TAGS_PER_WORD >= firstOrdinal
-          && !containsTag(ByteArrays.getLong(chunk, toOffset(ordinal - TAGS_PER_WORD + 1)), tag)) {
-        ordinal -= TAGS_PER_WORD;
+    char tag = computeTag(accountRow);
+    for (int last = end - 1; last >= start; last = (last & ~CHUNK_MASK) - 1) {
+      char[] chunk = chunks[last >>> CHUNK_BITS];
+      int base = last & ~CHUNK_MASK;
+      int firstIndex = Math.max(0, start - base);
+      for (int index = last - base; index >= firstIndex; index--) {
+        if (chunk[index] == tag) {
+          return base + index;
+        }
       }
-      if ((char) ByteArrays.getShort(chunk, toOffset(ordinal)) == tag) {
-        return ordinal;
-      }
-      ordinal--;
     }
     return ABSENT;
   }
 
   private void addChunk() {
     chunks = Arrays.copyOf(chunks, chunks.length + 1);
-    chunks[chunks.length - 1] = new byte[Short.BYTES << CHUNK_BITS];
+    chunks[chunks.length - 1] = new char[1 << CHUNK_BITS];
   }
 
-  private static boolean containsTag(long word, int tag) {
-    long differences = word ^ (tag * LOWEST_BITS);
-    return ((differences - LOWEST_BITS) & ~differences & HIGHEST_BITS) != 0;
-  }
-
-  private static int toOffset(int ordinal) {
-    return (ordinal & CHUNK_MASK) * Short.BYTES;
-  }
-
-  private static int computeTag(int accountRow) {
-    return (accountRow * 0x9E37_79B1) >>> Short.SIZE;
+  private static char computeTag(int accountRow) {
+    return (char) ((accountRow * 0x9E37_79B1) >>> Character.SIZE);
   }
 }

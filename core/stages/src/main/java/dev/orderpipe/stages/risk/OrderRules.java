@@ -16,7 +16,6 @@ import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.CancelDecisions;
-import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.protocol.record.RequestVariants;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.protocol.record.StageOutputs;
@@ -24,8 +23,7 @@ import dev.orderpipe.protocol.record.TimeInForce;
 
 /**
  * Decides the orders, cancels and replaces of the account that is selected in {@link Accounts}; see
- * {@code docs/trading.md}. {@link OpenOrders#selectOrder} describes {@code keyHash} and {@code
- * candidateRow}.
+ * {@code docs/trading.md}.
  */
 final class OrderRules {
   private final Setting maxOpenOrders;
@@ -50,21 +48,18 @@ final class OrderRules {
     this.checks = checks;
   }
 
-  Reason decideOrder(ForwardedRequest order, int keyHash, int sessionId, long sequence) {
-    if (orders.selectOrder(order.getKeyHigh(), order.getKeyLow(), keyHash, ABSENT, sequence)) {
+  Reason decideOrder(PlannedRequest order) {
+    if (orders.selectOrder(order)) {
       return Reason.ID_IN_USE;
     }
     instruments.selectSymbol(order);
-    return accounts.isCash()
-        ? decideCashOrder(order, keyHash, sessionId, sequence)
-        : decideCreditOrder(order, keyHash, sessionId, sequence);
+    return accounts.isCash() ? decideCashOrder(order) : decideCreditOrder(order);
   }
 
   /** Appends the decision, which describes the order unless the request implies all of that. */
-  void decideCancel(
-      ForwardedRequest cancel, int keyHash, int candidateRow, long sequence, BatchWriter output) {
+  void decideCancel(PlannedRequest cancel, BatchWriter output) {
     OpenOrders order = orders;
-    Reason reason = selectNamedOrder(cancel, keyHash, candidateRow, sequence);
+    Reason reason = selectNamedOrder(cancel);
     if (reason == Reason.OK && controls.requiresConfirmation()) {
       reason = order.hasFlag(IS_CANCEL_PENDING) ? Reason.ORDER_PENDING : Reason.PENDING;
     }
@@ -77,24 +72,18 @@ final class OrderRules {
       StageOutputs.appendDecision(output, reason, /* isOrder= */ false, cancel.isPermanent());
     }
     if (reason == Reason.OK) {
-      order.cancelOrder(sequence);
+      order.cancelOrder(cancel.sequence);
     }
   }
 
   /** Like {@link #decideCancel}. */
-  void decideReplace(
-      ForwardedRequest replace,
-      int keyHash,
-      int candidateRow,
-      int sessionId,
-      long sequence,
-      BatchWriter output) {
+  void decideReplace(PlannedRequest replace, BatchWriter output) {
     Reason reason =
-        orders.selectOrder(replace.getOwnKeyHigh(), replace.getOwnKeyLow(), sequence)
+        orders.selectOrder(replace.getOwnKeyHigh(), replace.getOwnKeyLow(), replace.sequence)
             ? Reason.ID_IN_USE
-            : selectNamedOrder(replace, keyHash, candidateRow, sequence);
+            : selectNamedOrder(replace);
     if (reason == Reason.OK) {
-      reason = addPendingReplace(replace, sessionId);
+      reason = addPendingReplace(replace);
     }
     if (reason != Reason.OK) {
       StageOutputs.appendDecision(output, reason, /* isOrder= */ false, replace.isPermanent());
@@ -104,7 +93,7 @@ final class OrderRules {
     } else {
       appendAcceptance(
           reason, replace, orders.getPendingQuantity(), orders.getPendingPrice(), output);
-      orders.resolveReplace(/* isAccepted= */ true, sequence);
+      orders.resolveReplace(/* isAccepted= */ true, replace.sequence);
     }
   }
 
@@ -114,11 +103,9 @@ final class OrderRules {
     return isRecall && accounts.getOpenOrderCount() > 0 ? Reason.PENDING : Reason.OK;
   }
 
-  private Reason decideCreditOrder(
-      ForwardedRequest order, int keyHash, int sessionId, long sequence) {
+  private Reason decideCreditOrder(PlannedRequest order) {
     OrderChecks rules = checks;
-    Reason reason =
-        rules.checkControls(order, order.getSideCode(), /* isCovering= */ false, sessionId);
+    Reason reason = rules.checkControls(order, order.getSideCode(), /* isCovering= */ false);
     if (reason == Reason.OK) {
       reason = rules.checkExposure(rules.getValue());
     }
@@ -129,21 +116,20 @@ final class OrderRules {
         || (order.getSymbolLength() > Long.BYTES && !instruments.hasRoom(false))) {
       return Reason.TOO_MANY_OPEN_ORDERS;
     }
-    return addOrder(order, keyHash, sequence, 0, instruments.acquireCode(), rules.getUnitValue());
+    return addOrder(order, 0, instruments.acquireCode(), rules.getUnitValue());
   }
 
-  private Reason decideCashOrder(
-      ForwardedRequest order, int keyHash, int sessionId, long sequence) {
+  private Reason decideCashOrder(PlannedRequest order) {
     int sideCode = order.getSideCode();
     long millionths = Quantities.toMillionths(order.getQuantity());
     boolean isCovering = OpenOrders.isBuy(sideCode) && selectCoveredPosition(millionths);
     boolean isShort = isCovering || sideCode == Side.SELL_SHORT.value();
     boolean claimsPosition = isCovering || sideCode == Side.SELL.value();
-    Reason reason = checks.checkControls(order, sideCode, isCovering, sessionId);
+    Reason reason = checks.checkControls(order, sideCode, isCovering);
     if (reason != Reason.OK) {
       return reason;
     }
-    position.selectPosition(isShort, ABSENT);
+    position.selectPosition(isShort, order.positionRow);
     long unitValue = claimsPosition ? computeClaimingUnitValue() : checks.getUnitValue();
     reason = checkIncrease(claimsPosition ? millionths : 0, order.getQuantity(), unitValue, 0);
     if (reason != Reason.OK) {
@@ -157,7 +143,7 @@ final class OrderRules {
     }
     position.ensureRow(isShort);
     int flags = IS_CASH | (claimsPosition ? CLAIMS_POSITION : 0);
-    return addOrder(order, keyHash, sequence, flags, position.getRow(), unitValue);
+    return addOrder(order, flags, position.getRow(), unitValue);
   }
 
   private boolean selectCoveredPosition(long millionths) {
@@ -175,9 +161,11 @@ final class OrderRules {
             ? 0
             : position.computeCollateralShare(
                 Decimals.MILLIONTHS_PER_SHARE * Decimals.MILLIONTHS_PER_MONEY_UNIT);
-    return credit < 0
-        ? Decimals.INVALID
-        : Decimals.subtractPrices(checks.getUnitValue(), Prices.fromMillionths(credit));
+    if (credit < 0) {
+      // It exceeds every price whose millionths fit.
+      return Prices.toMillionths(checks.getUnitValue()) >= 0 ? 0 : Decimals.INVALID;
+    }
+    return Decimals.subtractPrices(checks.getUnitValue(), Prices.fromMillionths(credit));
   }
 
   /** Makes the checks 15 to 17 of a version that follows one with {@code reservedValue}. */
@@ -191,8 +179,7 @@ final class OrderRules {
     return checks.checkExposure(OrderValues.multiplyUp(quantity, unitValue, 1) - reservedValue);
   }
 
-  private Reason addOrder(
-      ForwardedRequest order, int keyHash, long sequence, int flags, long symbol, long unitValue) {
+  private Reason addOrder(PlannedRequest order, int flags, long symbol, long unitValue) {
     boolean isGtc = false;
     if (order.getVariant() != 0) {
       TimeInForce timeInForce = RequestVariants.getTimeInForce(order.getVariant());
@@ -203,12 +190,12 @@ final class OrderRules {
     int day = order.getEpochDay();
     OpenOrders rows = orders;
     rows.addOrder(
-        keyHash,
+        order.keyHash,
         order.getKeyHigh(),
         order.getKeyLow(),
         OrderRows.encodeAttributes(day, order.getSideCode(), expiry.selectLifetime(day, isGtc))
             | flags,
-        sequence,
+        order.sequence,
         symbol,
         unitValue,
         order.getQuantity());
@@ -219,7 +206,7 @@ final class OrderRules {
     return Reason.OK;
   }
 
-  private Reason addPendingReplace(ForwardedRequest replace, int sessionId) {
+  private Reason addPendingReplace(PlannedRequest replace) {
     OpenOrders order = orders;
     if (order.hasFlag(IS_NOTIONAL) || order.getFilledQuantity() == FillTotals.UNKNOWN) {
       return Reason.ORDER_MISMATCH;
@@ -231,7 +218,7 @@ final class OrderRules {
     position.selectRow(order.getPositionRow());
     boolean claimsPosition = order.hasFlag(CLAIMS_POSITION);
     boolean isCovering = claimsPosition && position.isShort();
-    Reason reason = checks.checkControls(replace, order.getSideCode(), isCovering, sessionId);
+    Reason reason = checks.checkControls(replace, order.getSideCode(), isCovering);
     if (reason != Reason.OK) {
       return reason;
     }
@@ -253,18 +240,15 @@ final class OrderRules {
     return Reason.OK;
   }
 
-  private Reason selectNamedOrder(
-      ForwardedRequest request, int keyHash, int candidateRow, long sequence) {
+  private Reason selectNamedOrder(PlannedRequest request) {
     OpenOrders order = orders;
-    if (!order.selectOrder(
-            request.getKeyHigh(), request.getKeyLow(), keyHash, candidateRow, sequence)
-        || !matchesNameDay(request, order.getNameDay())) {
+    if (!order.selectOrder(request) || !matchesNameDay(request, order.getNameDay())) {
       return Reason.UNKNOWN_ORDER;
     }
     return order.matchesRequest(request) ? Reason.OK : Reason.ORDER_MISMATCH;
   }
 
-  private static boolean matchesNameDay(ForwardedRequest request, int nameDay) {
+  private static boolean matchesNameDay(PlannedRequest request, int nameDay) {
     int day = request.getEpochDay();
     return request.isOrderDay()
         ? nameDay == (day == TradingDays.UNDATED_ORDER_EPOCH_DAY ? TradingDays.NONE : day)
@@ -272,7 +256,7 @@ final class OrderRules {
   }
 
   /** See {@link CancelDecisions}. */
-  private boolean isImpliedBy(ForwardedRequest cancel) {
+  private boolean isImpliedBy(PlannedRequest cancel) {
     OpenOrders order = orders;
     return order.getFilledQuantity() == 0
         && order.getEpochDay() == cancel.getEpochDay()
@@ -281,7 +265,7 @@ final class OrderRules {
   }
 
   private void appendAcceptance(
-      Reason reason, ForwardedRequest request, long openQuantity, long price, BatchWriter output) {
+      Reason reason, PlannedRequest request, long openQuantity, long price, BatchWriter output) {
     boolean isNotional = orders.hasFlag(IS_NOTIONAL);
     CancelDecisions.appendAcceptance(
         output,

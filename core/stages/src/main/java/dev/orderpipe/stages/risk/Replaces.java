@@ -1,5 +1,6 @@
 package dev.orderpipe.stages.risk;
 
+import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowCursor;
@@ -24,7 +25,11 @@ final class Replaces extends RowCursor {
   private static final int OPEN_QUANTITY = 5;
   private static final int UNIT_VALUE = 6;
   private static final int LIMIT_PRICE = 7;
-  static final int COLUMN_COUNT = 8;
+
+  /** The smaller of the two versions' quantities, which an open quantity of 0 no longer implies. */
+  private static final int SMALLER_QUANTITY = 8;
+
+  static final int COLUMN_COUNT = 9;
 
   private final RiskSettings settings;
   private final long[] newRow = new long[COLUMN_COUNT];
@@ -59,6 +64,10 @@ final class Replaces extends RowCursor {
     newRow[OPEN_QUANTITY] = openQuantity;
     newRow[UNIT_VALUE] = unitValue;
     newRow[LIMIT_PRICE] = replace.getPriceOrAmount();
+    newRow[SMALLER_QUANTITY] =
+        Quantities.compare(openQuantity, order.getOpenQuantity()) <= 0
+            ? replace.getQuantity()
+            : Decimals.addQuantities(order.getOpenQuantity(), order.getFilledQuantity());
     moveTo(table.insertRow(newRow));
   }
 
@@ -108,6 +117,10 @@ final class Replaces extends RowCursor {
 
   void setOpenQuantity(long quantity) {
     setValue(OPEN_QUANTITY, quantity);
+  }
+
+  long getSmallerQuantity() {
+    return getValue(SMALLER_QUANTITY);
   }
 
   long getUnitValue() {

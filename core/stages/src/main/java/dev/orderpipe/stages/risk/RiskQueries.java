@@ -42,7 +42,7 @@ final class RiskQueries {
   private static final long FIRST_CLIENT_CURSOR = Integer.MAX_VALUE;
 
   // The bounds of one page of open orders: the tags that it searches, and the rows that it reads.
-  private static final int MAX_SEARCHED_ORDINALS = 1 << 18;
+  private static final int MAX_SEARCHED_ORDINALS = 1 << 17;
   private static final int MAX_READ_ROWS = 256;
 
   private final OrderQueryDecoder query = new OrderQueryDecoder();

@@ -3,7 +3,6 @@ package dev.orderpipe.stages.risk;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.AccountStatus;
-import dev.orderpipe.protocol.record.AccountType;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.ForwardedRequest;
@@ -31,7 +30,6 @@ public final class RiskStateMachine implements StateMachine {
   /** The first slab of each table, and what small tables allocate ahead of their growth. */
   public static final long MAX_SPARE_BYTES = 16 << 20;
 
-  private final ForwardedRequest request = new ForwardedRequest();
   private final TableSet tableSet;
   private final Accounts accounts;
   private final RiskState state;
@@ -51,7 +49,7 @@ public final class RiskStateMachine implements StateMachine {
     this.tableSet = tableSet;
     state = new RiskState(tables);
     accounts = state.accounts;
-    prefetcher = new BatchPrefetcher(tables, state);
+    prefetcher = new BatchPrefetcher(state);
     checks = new OrderChecks(state);
     orderRules = new OrderRules(state, checks);
     venueRules = new VenueRules(state);
@@ -125,8 +123,7 @@ public final class RiskStateMachine implements StateMachine {
   private void applyGroup(
       BatchReader input, BatchWriter output, long[] stateHashes, int start, int count) {
     // Each load of a reference from a field costs a collector barrier and a null check.
-    ForwardedRequest request = this.request;
-    BatchPrefetcher hints = prefetcher;
+    PlannedRequest[] requests = prefetcher.getRequests();
     Accounts account = accounts;
     OrderRules rules = orderRules;
     TableSet tables = tableSet;
@@ -135,20 +132,19 @@ public final class RiskStateMachine implements StateMachine {
       if (input.isFirstInRun()) {
         output.beginRun(input);
       }
-      int type = input.getType();
+      PlannedRequest request = requests[i];
+      int type = request.type;
       long sequence = input.getSequence();
       if (!ForwardedRequest.isForwarded(type)) {
         applyOtherRecord(input, output);
-      } else if (!account.selectAccount(request.read(input).getAccount(), hints.getAccountRow(i))) {
-        appendDecision(decideUnknownAccount(input), type, request, output);
+      } else if (!account.selectAccount(request.getAccount(), request.accountRow)) {
+        appendDecision(decideUnknownAccount(request), request, output);
       } else if (type == ForwardedRequest.ORDER_CODE) {
-        Reason reason =
-            rules.decideOrder(request, hints.getKeyHash(i), input.getSessionId(), sequence);
-        appendDecision(reason, type, request, output);
+        appendDecision(rules.decideOrder(request), request, output);
       } else if (type == ForwardedRequest.CANCEL_CODE) {
-        rules.decideCancel(request, hints.getKeyHash(i), hints.getOrderRow(i), sequence, output);
+        rules.decideCancel(request, output);
       } else {
-        applyOtherRequest(input, i, output);
+        applyOtherRequest(request, output);
       }
       if (sequence % OrderSweeper.STEP_INTERVAL == 0) {
         sweeper.runStep(sequence);
@@ -157,54 +153,47 @@ public final class RiskStateMachine implements StateMachine {
     }
   }
 
-  private static void appendDecision(
-      Reason reason, int type, ForwardedRequest request, BatchWriter output) {
+  private static void appendDecision(Reason reason, PlannedRequest request, BatchWriter output) {
     StageOutputs.appendDecision(
-        output, reason, type == ForwardedRequest.ORDER_CODE, request.isPermanent());
+        output, reason, request.type == ForwardedRequest.ORDER_CODE, request.isPermanent());
   }
 
-  private Reason decideUnknownAccount(BatchReader input) {
-    return input.getRecordType() == RecordType.NEW_OPEN_ACCOUNT
-        ? decideOpenAccount(/* exists= */ false)
+  private Reason decideUnknownAccount(PlannedRequest request) {
+    return request.type == RecordType.NEW_OPEN_ACCOUNT.getCode()
+        ? ledger.decideOpenAccount(request, /* exists= */ false)
         : Reason.UNKNOWN_ACCOUNT;
   }
 
-  private Reason decideOpenAccount(boolean exists) {
-    AccountType type = AccountType.get(request.getVariant());
-    return ledger.decideOpenAccount(request.getAccount(), type, exists);
-  }
-
-  private void applyOtherRequest(BatchReader input, int index, BatchWriter output) {
-    int type = input.getType();
-    int keyHash = prefetcher.getKeyHash(index);
-    int orderRow = prefetcher.getOrderRow(index);
-    long sequence = input.getSequence();
-    if (type == ForwardedRequest.REPLACE_CODE) {
-      orderRules.decideReplace(request, keyHash, orderRow, input.getSessionId(), sequence, output);
+  private void applyOtherRequest(PlannedRequest request, BatchWriter output) {
+    if (request.type == ForwardedRequest.REPLACE_CODE) {
+      orderRules.decideReplace(request, output);
       return;
     }
     Reason reason =
-        type <= ForwardedRequest.VENUE_REJECT_CODE
-            ? venueRules.decideEvent(type, request, keyHash, orderRow, sequence)
-            : decideAccountRequest(input);
-    appendDecision(reason, type, request, output);
+        request.namesOrder() ? venueRules.decideEvent(request) : decideAccountRequest(request);
+    appendDecision(reason, request, output);
     alerts.checkAccount();
   }
 
-  private Reason decideAccountRequest(BatchReader input) {
+  private Reason decideAccountRequest(PlannedRequest request) {
     long account = request.getAccount();
     long amount = request.getPriceOrAmount();
-    return switch (input.getRecordType()) {
+    return switch (RecordType.fromCode(request.type)) {
       case NEW_DEPOSIT -> ledger.decideDeposit(account, amount);
       case NEW_WITHDRAWAL -> ledger.decideWithdrawal(account, amount);
       case NEW_SETTLEMENT -> ledger.decideSettlement(amount);
-      case NEW_MASS_CANCEL -> orderRules.decideMassCancel(input.getSequence());
-      case NEW_OPEN_ACCOUNT -> decideOpenAccount(/* exists= */ true);
+      case NEW_MASS_CANCEL -> orderRules.decideMassCancel(request.sequence);
+      case NEW_OPEN_ACCOUNT -> ledger.decideOpenAccount(request, /* exists= */ true);
       case NEW_SET_ACCOUNT_STATUS ->
           ledger.decideStatus(account, AccountStatus.get(request.getVariant()));
       case NEW_SET_BALANCE -> ledger.decideBalance(account, amount);
       case NEW_SET_POSITION -> ledger.decidePosition(request);
-      default -> throw input.createUnexpectedTypeError();
+      default ->
+          throw new IllegalStateException(
+              "the request at sequence "
+                  + request.sequence
+                  + " has the unexpected type "
+                  + request.type);
     };
   }
 

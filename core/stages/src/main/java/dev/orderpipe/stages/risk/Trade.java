@@ -82,7 +82,10 @@ final class Trade {
     } else {
       balanceDifference = -computeProceeds(quantity);
       planCover(
-          toMillionths(quantity), sideCode == Side.SELL.value() ? 0 : shortPosition.getQuantity());
+          toMillionths(quantity),
+          sideCode == Side.SELL.value()
+              ? shortPosition.getUnclaimedQuantity()
+              : shortPosition.getQuantity());
     }
   }
 

@@ -16,6 +16,7 @@ final class VenueRules {
   private final OpenOrders orders;
   private final Instruments instruments;
   private final FillTotals fills;
+  private final Replaces replaces;
   private final Positions position;
   private final Trade trade;
 
@@ -24,16 +25,15 @@ final class VenueRules {
     orders = state.orders;
     instruments = state.instruments;
     fills = state.fills;
+    replaces = state.replaces;
     position = state.createPositionCursor();
     trade = new Trade(state);
   }
 
-  /** {@link OpenOrders#selectOrder} describes {@code keyHash} and {@code candidateRow}. */
-  Reason decideEvent(
-      int type, ForwardedRequest event, int keyHash, int candidateRow, long sequence) {
-    boolean isOpen =
-        orders.selectOrder(event.getKeyHigh(), event.getKeyLow(), keyHash, candidateRow, sequence)
-            && event.getEpochDay() == orders.getNameDay();
+  Reason decideEvent(PlannedRequest event) {
+    int type = event.type;
+    long sequence = event.sequence;
+    boolean isOpen = orders.selectOrder(event) && event.getEpochDay() == orders.getNameDay();
     if (type == ForwardedRequest.FILL_CODE || type == ForwardedRequest.BUST_CODE) {
       boolean isFill = type == ForwardedRequest.FILL_CODE;
       if (!isOpen || !orders.matchesRequest(event)) {
@@ -127,10 +127,10 @@ final class VenueRules {
         order.hasFlag(IS_NOTIONAL)
             ? 0
             : Decimals.selectSmallerQuantity(bust.getQuantity(), order.getFilledQuantity());
-    long newOpen = Decimals.addQuantities(order.getOpenQuantity(), reopened);
+    long newOpen = reopenQuantity(order.getOpenQuantity(), reopened);
     long newPending =
         order.hasFlag(IS_REPLACE_PENDING)
-            ? Decimals.addQuantities(order.getPendingQuantity(), reopened)
+            ? reopenQuantity(order.getPendingQuantity(), reopened)
             : 0;
     if (newOpen == Decimals.INVALID || newPending == Decimals.INVALID) {
       return Reason.OVERFLOW;
@@ -156,7 +156,21 @@ final class VenueRules {
     return reason;
   }
 
-  private Reason decideWithoutOrder(ForwardedRequest event, boolean isFill, long sequence) {
+  /**
+   * Returns a version's open quantity after a bust. Fills may have exceeded the smaller version.
+   */
+  private long reopenQuantity(long openQuantity, long bustedQuantity) {
+    if (openQuantity != 0 || !orders.hasFlag(IS_REPLACE_PENDING)) {
+      return Decimals.addQuantities(openQuantity, bustedQuantity);
+    }
+    long filledQuantity = Decimals.subtractQuantities(orders.getFilledQuantity(), bustedQuantity);
+    long quantity = replaces.selectRow(orders.getReplaceRow()).getSmallerQuantity();
+    return filledQuantity == Decimals.INVALID || quantity == Decimals.INVALID
+        ? Decimals.INVALID
+        : Decimals.subtractQuantities(quantity, filledQuantity);
+  }
+
+  private Reason decideWithoutOrder(PlannedRequest event, boolean isFill, long sequence) {
     int sideCode = event.getSideCode();
     if (accounts.isCash() && (sideCode == 0 || event.getSymbolLength() == 0)) {
       return Reason.SYMBOL_REQUIRED;

@@ -219,6 +219,14 @@ public final class LongTable extends Rows {
             capture.getUndoLog(), () -> Math.min(rowCount / 2, MAX_PREALLOCATED_UNDO_ENTRIES)));
   }
 
+  SharedTableState getSharedState() {
+    return shared;
+  }
+
+  int getTableId() {
+    return tableId;
+  }
+
   KeyIndex getIndex() {
     return index;
   }

@@ -14,6 +14,8 @@ public class RowCursor {
   private static final long[] ABSENT_ROW = new long[Rows.MAX_COLUMN_COUNT];
 
   protected final LongTable table;
+  private final SharedTableState shared;
+  private final int tableId;
   private int row = ABSENT;
   protected long[] slab = ABSENT_ROW;
 
@@ -22,6 +24,8 @@ public class RowCursor {
 
   public RowCursor(LongTable table) {
     this.table = table;
+    shared = table.getSharedState();
+    tableId = table.getTableId();
   }
 
   public final RowCursor moveTo(int row) {
@@ -62,7 +66,11 @@ public class RowCursor {
    * Must precede writes to {@link #slab}, whose differences have the sum of {@link #weighValue}.
    */
   protected final void recordChange(long weightedDifference) {
-    table.recordChange(slab, offset, row, weightedDifference);
+    SharedTableState state = shared;
+    if (slab[offset + Rows.STAMP] < state.epochStamp) {
+      table.getCapture().recordFirstChange(slab, offset, row);
+    }
+    state.contentHash += weightedDifference * RowHasher.computeRowWeight(tableId, row);
   }
 
   /**

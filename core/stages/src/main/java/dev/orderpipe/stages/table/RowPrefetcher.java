@@ -64,6 +64,13 @@ public final class RowPrefetcher {
     return candidateRows;
   }
 
+  /** Like {@link #loadRows}, for the columns after the first 8. */
+  public void loadRowEnds(int[] rows, int count) {
+    if (table.getSlabCount() > 0) {
+      sink = table.loadRowEnds(rows, count);
+    }
+  }
+
   /** Loads the first {@code count} of {@code rows}, which may be {@link LongTable#ABSENT}. */
   public void loadRows(int[] rows, int count) {
     if (table.getSlabCount() > 0) {

@@ -67,15 +67,23 @@ class Rows extends Slabs {
    * for a negative one, so that their cache misses overlap. The caller must store the result.
    */
   final long loadRows(int[] rows, int count) {
+    // Two words that are further apart could have a third cache line between them.
+    return loadWords(rows, count, 0, Math.min(width - 1, WORDS_PER_CACHE_LINE));
+  }
+
+  /** Completes {@link #loadRows} for rows with more columns. */
+  final long loadRowEnds(int[] rows, int count) {
+    return loadWords(rows, count, width - 1, 0);
+  }
+
+  private long loadWords(int[] rows, int count, int firstWord, int distance) {
     long[][] slabs = getAllSlabs();
     int width = this.width;
-    // Two words that are further apart could have a third cache line between them.
-    int distance = Math.min(width - 1, WORDS_PER_CACHE_LINE);
     long sum = 0;
     for (int i = 0; i < count; i++) {
       int row = rows[i] & ~(rows[i] >> (Integer.SIZE - 1));
       long[] slab = slabs[row >>> UNIT_INDEX_BITS];
-      int offset = (row & (LARGE_SLAB_ROWS - 1)) * width;
+      int offset = (row & (LARGE_SLAB_ROWS - 1)) * width + firstWord;
       sum += slab[offset] + slab[offset + distance];
     }
     return sum;

@@ -137,6 +137,10 @@ public final class ModelControls {
     } else if (order.side == Side.SELL_SHORT
         && (symbol.isListed ? !symbol.isShortable : order.account.isCash)) {
       return Reason.NOT_SHORTABLE;
+    } else if (order.side == Side.SELL_SHORT
+        && order.account.isCash
+        && symbol.referencePrice == 0) {
+      return Reason.NO_REFERENCE_PRICE;
     } else if (request.priceOrAmount == 0) {
       if (symbol.referencePrice == 0
           || request.timeMicros - symbol.referenceTimeMicros > maxPriceAgeMicros) {

@@ -103,6 +103,11 @@ public final class ModelControls {
     requiresConfirmation = isEnabled;
   }
 
+  /** Returns 0 if there is none. */
+  public long getReferencePrice(String symbol) {
+    return getSymbol(symbol).referencePrice;
+  }
+
   ModelSymbol getSymbol(String name) {
     ModelSymbol symbol = symbols.get(name);
     if (symbol == null) {

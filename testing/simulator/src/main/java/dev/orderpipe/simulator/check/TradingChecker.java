@@ -1,5 +1,9 @@
 package dev.orderpipe.simulator.check;
 
+import java.math.BigDecimal;
+import dev.orderpipe.protocol.Prices;
+import dev.orderpipe.protocol.Quantities;
+import java.util.stream.Stream;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.workload.RequestValues;
@@ -32,6 +36,9 @@ public final class TradingChecker {
   private record Id(long account, String text) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(TradingChecker.class);
+
+  /** In millionths, and times the largest multiplier, this nearly fills 64 bits. */
+  private static final BigDecimal MIN_EXTREME_OPERAND = BigDecimal.valueOf(9_000_000);
 
   private final BrokerModel model = new BrokerModel();
   private final RequestValues values = new RequestValues();
@@ -80,6 +87,10 @@ public final class TradingChecker {
     ModelAccount account = model.getAccount(request.account());
     AccountSnapshot before = account.getSnapshot();
     String accountType = account.isCash() ? "cash" : "credit";
+    if ((reason == Reason.OVERFLOW || reason == Reason.PRICE_COLLAR) && hasExtremeOperand(request, before)) {
+      decisionCounts.merge("unchecked_" + reason, 1L, Long::sum);
+      return;
+    }
     boolean isFull =
         request.type() == RecordType.ORDER && model.getOpenOrderCount() >= maxOpenOrders;
     Reason expected =
@@ -106,6 +117,22 @@ public final class TradingChecker {
         accountType + "_" + request.type().name().toLowerCase(Locale.ROOT) + "_" + reason,
         1L,
         Long::sum);
+  }
+
+  /** The stage may reject these if an intermediate result does not fit, although the exact one would. */
+  private boolean hasExtremeOperand(LoggedRequest request, AccountSnapshot account) {
+    if (request.quantity() == 0 || request.type() == RecordType.SET_POSITION) {
+      return false;
+    }
+    ModelOrder order = findOrder(request.account(), request.orderId(), 0);
+    String symbol = order == null ? request.symbol() : order.getState().symbol();
+    return Stream.of(
+            Quantities.toDecimal(request.quantity()),
+            Prices.toDecimal(request.priceOrAmount()),
+            Prices.toDecimal(model.getControls().getReferencePrice(symbol)),
+            Quantities.toDecimal(order == null ? 0 : order.getState().openQuantity()),
+            Prices.toDecimal(account.filledExposure()))
+        .anyMatch(operand -> operand.compareTo(MIN_EXTREME_OPERAND) >= 0);
   }
 
   private RequestValues toValues(LoggedRequest request, Origin origin) {

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 final class DateChangeScenario implements Scenario {
   private static final Logger LOG = LoggerFactory.getLogger(DateChangeScenario.class);
 
-  private static final EndOfDaySchedule SCHEDULE =
+  static final EndOfDaySchedule SCHEDULE =
       new EndOfDaySchedule(LocalTime.of(17, 0), ZoneOffset.UTC);
   private static final int MAX_STEP_COUNT = 6;
 

@@ -6,6 +6,7 @@ import java.util.random.RandomGenerator;
 
 /** The scenarios that {@code --scenario} can select. */
 enum NamedScenario {
+  BROKER,
   CLOCKS,
   DATE_CHANGES,
   FIX,
@@ -18,6 +19,7 @@ enum NamedScenario {
 
   Scenario createScenario(RandomGenerator random) {
     return switch (this) {
+      case BROKER -> new BrokerScenario();
       case CLOCKS -> new ClockScenario();
       case DATE_CHANGES -> new DateChangeScenario();
       case FIX -> new FixScenario();

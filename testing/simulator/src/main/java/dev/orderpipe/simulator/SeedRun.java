@@ -66,6 +66,11 @@ final class SeedRun {
     for (PartitionCheckers checkers : cluster.getCheckers()) {
       checkers
           .getRequestChecker()
+          .getTradingChecker()
+          .getDecisionCounts()
+          .forEach((name, count) -> totals.merge(name, count, Long::sum));
+      checkers
+          .getRequestChecker()
           .getReasonCounts()
           .forEach(
               (reason, count) ->

@@ -62,6 +62,12 @@ class ClusterSimulationTest {
     assertThat(counts.get("sequencer_closed_days_total")).isPositive();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void decidesABrokersRequestsLikeTheModelUnderFaults(long seed) throws IOException {
+    assertThat(new SeedRun(seed).execute(new BrokerScenario())).containsKey("cash_order_ok");
+  }
+
   @Test
   void dateChangesReachEveryReasonOfTheIdentityRule() throws IOException {
     Set<String> counterNames = new HashSet<>();

@@ -1,7 +1,7 @@
 package dev.orderpipe.workload.check;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 
 /**
@@ -16,7 +16,9 @@ public final class ControlLog {
     }
   }
 
-  private final List<Entry> entries = new ArrayList<>();
+  /** The model's thread reads it too. */
+  private final List<Entry> entries = new CopyOnWriteArrayList<>();
+
   private long knownSequence;
 
   /** Entries must be added in the order of their sequence numbers. */

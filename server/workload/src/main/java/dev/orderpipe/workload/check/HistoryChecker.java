@@ -15,6 +15,7 @@ import dev.orderpipe.workload.model.AccountSnapshot;
 import dev.orderpipe.workload.model.BrokerModel;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import org.agrona.collections.LongArrayQueue;
 
@@ -58,6 +59,8 @@ public final class HistoryChecker {
    */
   private final LongArrayQueue observations = new LongArrayQueue(-1);
 
+  private boolean usesExecutor;
+  private boolean usesModel = true;
   private long collectedCount;
   private long nextNumber;
   private long reservedCountAtBarrier;
@@ -98,6 +101,21 @@ public final class HistoryChecker {
   /** Returns the model of {@code partition}, to which the caller applies a setup before the run. */
   public BrokerModel getRules(int partition) {
     return model.getRules(partition);
+  }
+
+  /** Makes the single thread of {@code executor} run the model, beside the other checks. */
+  public void useExecutor(Executor executor) {
+    usesExecutor = true;
+    model.useExecutor(executor);
+  }
+
+  /** For a caller that changes controls during the run, and checks every decision in the log. */
+  public void disableModel() {
+    usesModel = false;
+  }
+
+  public boolean usesModel() {
+    return usesModel;
   }
 
   /** Takes the open orders that the memory of the risk replicas of {@code partition} holds. */
@@ -146,6 +164,9 @@ public final class HistoryChecker {
         checkAnswer();
       }
     }
+    if (!usesExecutor || history.isComplete()) {
+      model.awaitDecisions();
+    }
   }
 
   public FinalStateAudit createFinalAudit() {
@@ -193,7 +214,6 @@ public final class HistoryChecker {
 
   private void addDecision() {
     int partition = getPartition();
-    model.prefetchAccount(request.getAccountNumber());
     gatewayOrder.checkDecision(partition, request, answer);
     if (!answer.isDuplicate()) {
       unservedDays[partition].addDecision(nextNumber, answer.getSequence());
@@ -252,7 +272,7 @@ public final class HistoryChecker {
     if (!answer.isRecorded()) {
       retries.checkUnrecordedRejection(request, answer);
     }
-    if (answer.getReason() != Reason.ID_CONFLICT) {
+    if (answer.getReason() != Reason.ID_CONFLICT && usesModel) {
       model.checkDecision(request, answer);
     }
   }

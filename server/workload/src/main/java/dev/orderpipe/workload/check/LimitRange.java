@@ -1,9 +1,9 @@
 package dev.orderpipe.workload.check;
 
-/** The lowest and the highest value that a logged limit had during a run. */
+/** The lowest and the highest value that a logged limit had during a run. One thread writes it. */
 final class LimitRange {
-  private long lowest;
-  private long highest;
+  private volatile long lowest;
+  private volatile long highest;
   private boolean isObserved;
 
   /** {@code initialLimit} holds until the first {@link #observeLimit}, which replaces it. */
@@ -13,6 +13,9 @@ final class LimitRange {
   }
 
   void observeLimit(long limit) {
+    if (isObserved && limit >= lowest && limit <= highest) {
+      return;
+    }
     lowest = isObserved ? Math.min(lowest, limit) : limit;
     highest = isObserved ? Math.max(highest, limit) : limit;
     isObserved = true;

@@ -15,20 +15,20 @@ import dev.orderpipe.workload.model.ModelAccount;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /**
  * Compares decisions, taken in sequence order, and final account states with those of the model.
  */
 final class ModelChecker {
-  private static final int PREFETCH_BATCH_SIZE = 64;
+  private static final int PREFETCH_BATCH_SIZE = 32;
 
   private final Workload workload;
   private final Range accountRange;
   private final BitSet fundedAccounts = new BitSet();
   private final ModelAccount[] accounts;
   private final PartitionModel[] partitions;
-  private final int[] upcomingAccounts = new int[PREFETCH_BATCH_SIZE];
-  private int upcomingCount;
+  private final DecisionQueue decisions;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching loads.
   private long prefetchSink;
@@ -37,6 +37,7 @@ final class ModelChecker {
     accountRange = workload.getAccounts();
     accounts = new ModelAccount[accountRange.getCount()];
     this.workload = workload;
+    decisions = new DecisionQueue(days, this::checkDecisions);
     partitions = new PartitionModel[rules.partitionCount()];
     boolean seesAllAccounts =
         accountRange.getCount() >= rules.accountCount() && !workload.getTraffic().isBrokerage();
@@ -45,7 +46,6 @@ final class ModelChecker {
         index ->
             new PartitionModel(
                 rules.accountCount(),
-                days,
                 controls.get(index),
                 new PartitionLimits(rules, seesAllAccounts)));
     Arrays.setAll(
@@ -69,30 +69,18 @@ final class ModelChecker {
     return partitions[partition].getLimits();
   }
 
-  /** Loads accounts into the cache in batches, so that their cache misses overlap. */
-  void prefetchAccount(int account) {
-    if (accountRange.contains(account)) {
-      upcomingAccounts[upcomingCount++] = account;
-    }
-    if (upcomingCount == PREFETCH_BATCH_SIZE) {
-      upcomingCount = 0;
-      for (int upcoming : upcomingAccounts) {
-        prefetchSink +=
-            getAccount(upcoming).getBalance() + getAccount(upcoming).getOpenOrderCount();
-      }
-    }
+  /** Makes the single thread of {@code executor} apply the decisions. */
+  void useExecutor(Executor executor) {
+    decisions.setExecutor(executor);
   }
 
+  /** A wrong decision throws from this or a later call, at the latest {@link #awaitDecisions}. */
   void checkDecision(GeneratedRequest request, Answer answer) {
-    int accountNumber = request.getAccountNumber();
-    ModelAccount account = accountRange.contains(accountNumber) ? getAccount(accountNumber) : null;
-    Reason expected =
-        getPartition(request.getAccount())
-            .applyRequest(request, account, fundedAccounts.get(accountNumber), answer);
-    if (answer.getReason() != expected) {
-      throw new PromiseViolationException(
-          Kind.WRONG_DECISION, request + " got " + answer + ", expected " + expected);
-    }
+    decisions.addDecision(request, answer);
+  }
+
+  void awaitDecisions() {
+    decisions.awaitDecisions();
   }
 
   /** Returns whether no control entry can lie between the model's state and {@code sequence}. */
@@ -120,7 +108,44 @@ final class ModelChecker {
   }
 
   long getUncheckedCount() {
+    awaitDecisions();
     return Arrays.stream(partitions).mapToLong(PartitionModel::getUncheckedCount).sum();
+  }
+
+  private void checkDecisions(DecisionQueue.Decision[] batch, int count) {
+    for (int start = 0; start < count; start += PREFETCH_BATCH_SIZE) {
+      int end = Math.min(count, start + PREFETCH_BATCH_SIZE);
+      // Loads the accounts into the cache together, so that their misses overlap.
+      for (int index = start; index < end; index++) {
+        ModelAccount account =
+            getAccount(Math.max(batch[index].accountNumber, accountRange.first()));
+        prefetchSink += account.getBalance() + account.getOpenOrderCount();
+      }
+      for (int index = start; index < end; index++) {
+        checkDecision(batch[index]);
+      }
+    }
+  }
+
+  private void checkDecision(DecisionQueue.Decision decision) {
+    int accountNumber = decision.accountNumber;
+    Reason expected =
+        getPartition(decision.values.account)
+            .applyRequest(
+                decision.values,
+                accountNumber == 0 ? null : getAccount(accountNumber),
+                fundedAccounts.get(accountNumber),
+                decision.reason);
+    if (decision.reason != expected) {
+      throw new PromiseViolationException(
+          Kind.WRONG_DECISION,
+          "%s got %s (sequence=%d), expected %s"
+              .formatted(
+                  new GeneratedRequest(workload).moveTo(decision.number),
+                  decision.reason,
+                  decision.values.sequence,
+                  expected));
+    }
   }
 
   private ModelAccount getAccount(long account) {

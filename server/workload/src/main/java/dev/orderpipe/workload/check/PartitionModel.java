@@ -6,9 +6,6 @@ import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RequestVariants;
 import dev.orderpipe.protocol.record.TimeInForce;
 import dev.orderpipe.workload.RequestValues;
-import dev.orderpipe.workload.generator.GeneratedRequest;
-import dev.orderpipe.workload.generator.RequestDays;
-import dev.orderpipe.workload.history.Answer;
 import dev.orderpipe.workload.model.AccountSnapshot;
 import dev.orderpipe.workload.model.BrokerModel;
 import dev.orderpipe.workload.model.ModelAccount;
@@ -20,18 +17,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionModel {
   private final BrokerModel rules = new BrokerModel();
-  private final RequestValues values = new RequestValues();
   private final KeySet recordedUndatedOrders = new KeySet();
-  private final RequestDays days;
   private final ControlLog controls;
   private final PartitionLimits limits;
   private int nextControlIndex;
   private int currentDay;
   private long uncheckedCount;
 
-  PartitionModel(long accountCount, RequestDays days, ControlLog controls, PartitionLimits limits) {
+  PartitionModel(long accountCount, ControlLog controls, PartitionLimits limits) {
     rules.addNumberedAccounts(accountCount);
-    this.days = days;
     this.controls = controls;
     this.limits = limits;
   }
@@ -82,10 +76,10 @@ final class PartitionModel {
    * @param isFunded false if the partition held its limit of accounts when the run funded this one
    */
   Reason applyRequest(
-      GeneratedRequest request, @Nullable ModelAccount account, boolean isFunded, Answer answer) {
-    applyControlsBefore(answer.getSequence());
-    RecordType type = request.getType();
-    int day = request.copyValuesTo(values, days).day;
+      RequestValues values, @Nullable ModelAccount account, boolean isFunded, Reason answer) {
+    applyControlsBefore(values.sequence);
+    RecordType type = values.type;
+    int day = values.day;
     if (type == RecordType.REFERENCE_PRICE) {
       rules
           .getControls()
@@ -93,16 +87,16 @@ final class PartitionModel {
               Objects.requireNonNull(values.symbol), values.priceOrAmount, /* timeMicros= */ 0);
       return Reason.OK;
     }
-    if (answer.getReason() == Reason.ORDER_DAY_REQUIRED && mayNeedOrderDay(request)) {
+    if (answer == Reason.ORDER_DAY_REQUIRED && mayNeedOrderDay(values)) {
       uncheckedCount++;
       return Reason.ORDER_DAY_REQUIRED;
     }
-    if (day == Request.UNDATED && isUndatedIndexFull(type, answer)) {
+    if (day == Request.UNDATED && isUndatedIndexFull(values, answer)) {
       return Reason.DAY_REQUIRED;
     }
     limits.countRecordedId(day == Request.UNDATED);
     if (type == RecordType.ORDER && day == Request.UNDATED) {
-      recordedUndatedOrders.add(request.getKey());
+      recordedUndatedOrders.add(values.key);
     } else if (type == RecordType.ORDER
         && day < currentDay
         && RequestVariants.getTimeInForce(values.variant) != TimeInForce.GTC) {
@@ -117,34 +111,34 @@ final class PartitionModel {
       return Reason.TOO_MANY_ACCOUNTS;
     }
     return type == RecordType.ORDER
-        ? applyOrder(account, answer)
+        ? applyOrder(values, account, answer)
         : rules.applyRequest(values, account, Reason.OK);
   }
 
   /** The cluster cannot exclude that an unknown order ID is that of a dropped date's open order. */
-  private boolean mayNeedOrderDay(GeneratedRequest request) {
-    return request.getType() == RecordType.FILL
-        && request.isOrderUndated()
-        && !recordedUndatedOrders.contains(request.getOrderKey());
+  private boolean mayNeedOrderDay(RequestValues values) {
+    return values.type == RecordType.FILL
+        && values.orderDay == Request.UNDATED
+        && !recordedUndatedOrders.contains(values.orderKey);
   }
 
-  private boolean isUndatedIndexFull(RecordType type, Answer answer) {
+  private boolean isUndatedIndexFull(RequestValues values, Reason answer) {
+    RecordType type = values.type;
     boolean mayUseReserve =
         type == RecordType.CANCEL || type == RecordType.MASS_CANCEL || type == RecordType.FILL;
-    PartitionLimits.State state = limits.getUndatedIdState(mayUseReserve, answer.getSequence());
-    if (state == PartitionLimits.State.UNKNOWN && answer.getReason() == Reason.DAY_REQUIRED) {
+    PartitionLimits.State state = limits.getUndatedIdState(mayUseReserve, values.sequence);
+    if (state == PartitionLimits.State.UNKNOWN && answer == Reason.DAY_REQUIRED) {
       uncheckedCount++;
       return true;
     }
     return state == PartitionLimits.State.FULL;
   }
 
-  private Reason applyOrder(ModelAccount account, Answer answer) {
+  private Reason applyOrder(RequestValues values, ModelAccount account, Reason answer) {
     PartitionLimits.State state = limits.getOpenOrderState(rules.getOpenOrderCount());
     boolean isFull =
         state == PartitionLimits.State.FULL
-            || (state == PartitionLimits.State.UNKNOWN
-                && answer.getReason() == Reason.TOO_MANY_OPEN_ORDERS);
+            || (state == PartitionLimits.State.UNKNOWN && answer == Reason.TOO_MANY_OPEN_ORDERS);
     Reason reason =
         rules.applyRequest(values, account, isFull ? Reason.TOO_MANY_OPEN_ORDERS : Reason.OK);
     if (reason == Reason.TOO_MANY_OPEN_ORDERS

@@ -176,7 +176,7 @@ public final class Brokerage {
   }
 
   public long getInitialCash(int number) {
-    return (long) ((getMeanOrderCount(number) + 10) * MEAN_ORDER_VALUE);
+    return (long) ((2 * getMeanOrderCount(number) + 100) * MEAN_ORDER_VALUE);
   }
 
   RecordType selectType(long key, RecordType slotType) {

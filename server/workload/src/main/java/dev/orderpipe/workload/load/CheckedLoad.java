@@ -22,6 +22,7 @@ import dev.orderpipe.workload.send.GatewayGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,14 @@ final class CheckedLoad {
         new HistoryChecker(
             state.workload(), state.days(), state.history(), rules, controls, lostDecisions);
     finalStates = checker.createFinalAudit();
+  }
+
+  void useExecutor(Executor executor) {
+    checker.useExecutor(executor);
+  }
+
+  void disableModel() {
+    checker.disableModel();
   }
 
   void setMemoryLimit(int partition, long maxOpenOrders) {
@@ -129,8 +138,11 @@ final class CheckedLoad {
         sendPerAccount(
             gateways,
             factory::createAccountQuery,
-            (result, account) ->
-                finalStates.checkAccount(account, result.getSequence(), toSnapshot(result))));
+            (result, account) -> {
+              if (checker.usesModel()) {
+                finalStates.checkAccount(account, result.getSequence(), toSnapshot(result));
+              }
+            }));
   }
 
   /** Returns false until the control logs are known through the last answer of the audit. */

@@ -82,6 +82,11 @@ public final class LoadAgent implements Agent {
     load.setMemoryLimit(partition, maxOpenOrders);
   }
 
+  /** For a caller that changes controls during the run, and checks every decision in the log. */
+  public void disableModel() {
+    load.disableModel();
+  }
+
   public GatewayGroup getGateways() {
     return gateways;
   }

@@ -31,8 +31,8 @@ public record LoadPlan(
   /** Sending pauses once a request has been unanswered for about this long. */
   private static final int HISTORY_SECONDS = 20;
 
-  private static final int MAX_HISTORY_WINDOW = 1 << 24;
-  private static final int MAX_WHOLE_HISTORY = 1 << 26;
+  private static final int MIN_HISTORY_LIMIT = 1 << 20;
+  private static final int MAX_HISTORY_LIMIT = 1 << 26;
 
   public LoadPlan {
     phases = List.copyOf(phases);
@@ -82,10 +82,11 @@ public record LoadPlan(
     long requestCount = createSchedule().getRequestCount();
     // The capacity is rounded up to a power of two.
     long fittingCount = Runtime.getRuntime().maxMemory() / 4 / History.BYTES_PER_ANSWER;
+    long limit = Math.clamp(fittingCount, MIN_HISTORY_LIMIT, MAX_HISTORY_LIMIT);
     long window =
-        requestCount <= Math.min(fittingCount, MAX_WHOLE_HISTORY)
+        requestCount <= limit
             ? requestCount
-            : Math.min((long) getPeakRate() * HISTORY_SECONDS, MAX_HISTORY_WINDOW);
+            : Math.min((long) getPeakRate() * HISTORY_SECONDS, limit);
     return new History(requestCount, (int) window);
   }
 

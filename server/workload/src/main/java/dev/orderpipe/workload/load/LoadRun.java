@@ -27,6 +27,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -93,7 +95,9 @@ public final class LoadRun {
     CalendarObserver calendars = new CalendarObserver(config.getPartitionCount());
     CheckedLoad load =
         new CheckedLoad(state, config, latencies, calendars.getControlLogs(), DecisionLookup.NONE);
-    try {
+    try (ExecutorService modelThread =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("model").factory())) {
+      load.useExecutor(modelThread);
       checkPreconditions(load);
       connectGateways();
       sendCommands(config, BrokerageSetup::forEachControl);

@@ -38,6 +38,10 @@ public final class ModelOrder extends OrderTerms {
 
   ModelAccount account;
   ModelSymbol symbol;
+
+  /** Null for a credit account. */
+  @Nullable ModelPosition position;
+
   long key;
   int day;
   long sequence;
@@ -142,11 +146,9 @@ public final class ModelOrder extends OrderTerms {
   /** Adds its reservation and its claim to the account. */
   void reserve() {
     account.addExposure(computeReservation());
-    if (claimsLong()) {
-      ModelPosition position = account.getPosition(symbol);
+    if (position != null && claimsLong()) {
       position.claimedLong = ExactMath.addQuantities(position.claimedLong, getMaxOpenQuantity());
-    } else if (isCovering()) {
-      ModelPosition position = account.getPosition(symbol);
+    } else if (position != null && isCovering()) {
       position.claimedShort = ExactMath.addQuantities(position.claimedShort, getMaxOpenQuantity());
     }
   }
@@ -154,12 +156,10 @@ public final class ModelOrder extends OrderTerms {
   /** Reverses {@link #reserve}. Every change of quantities or versions lies between the two. */
   void release() {
     account.addExposure(-computeReservation());
-    if (claimsLong()) {
-      ModelPosition position = account.getPosition(symbol);
+    if (position != null && claimsLong()) {
       position.claimedLong =
           ExactMath.subtractQuantities(position.claimedLong, getMaxOpenQuantity());
-    } else if (isCovering()) {
-      ModelPosition position = account.getPosition(symbol);
+    } else if (position != null && isCovering()) {
       position.claimedShort =
           ExactMath.subtractQuantities(position.claimedShort, getMaxOpenQuantity());
     }

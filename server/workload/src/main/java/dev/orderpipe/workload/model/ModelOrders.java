@@ -56,6 +56,7 @@ final class ModelOrders {
     ModelOrder order = firstUnusedOrder;
     order.account = account;
     order.symbol = symbol;
+    order.position = account.isCash ? account.getPosition(symbol) : null;
     order.key = request.key;
     order.day = request.day;
     order.sequence = request.sequence;

@@ -38,8 +38,8 @@ final class OrderModel {
     ModelOrder order = orders.prepareOrder(request, account, symbol);
     order.earlyDayChangeCount = request.day > currentDay ? dayChangeCount : ModelOrder.NOT_EARLY;
     order.credit = null;
-    if (account.isCash && request.side == Side.BUY) {
-      ModelPosition position = account.getPosition(symbol);
+    ModelPosition position = order.position;
+    if (position != null && request.side == Side.BUY) {
       if (!ExactMath.isGreaterQuantity(request.quantity, position.getUnclaimedShort())) {
         order.credit = position.computeCredit();
       }
@@ -65,8 +65,8 @@ final class OrderModel {
       return Reason.ORDER_PENDING;
     }
     ModelOrder.Replace replace = new ModelOrder.Replace(request.key, request.day);
-    if (order.isCovering()) {
-      replace.credit = order.account.getPosition(order.symbol).computeCredit();
+    if (order.position != null && order.isCovering()) {
+      replace.credit = order.position.computeCredit();
     }
     Reason reason = checkTerms(request, order, replace, /* isReplace= */ true);
     reason = reason == Reason.OK ? tableState : reason;
@@ -192,8 +192,8 @@ final class OrderModel {
   /** Checks 15 to 17. */
   private Reason checkResources(ModelOrder order, OrderTerms terms, boolean isReplace) {
     ModelAccount account = order.account;
-    if (order.claimsLong() || order.isCovering()) {
-      ModelPosition position = account.getPosition(order.symbol);
+    ModelPosition position = order.position;
+    if (position != null && (order.claimsLong() || order.isCovering())) {
       long addedClaim =
           ExactMath.subtractQuantities(
               order.getOpenQuantity(terms), isReplace ? order.getOpenQuantity() : 0);

@@ -109,7 +109,9 @@ final class TradeModel {
     order.release();
     order.filledQuantity =
         event.type == RecordType.FILL
-            ? ExactMath.addQuantities(order.filledQuantity, ExactMath.minQuantity(event.quantity, order.getMaxOpenQuantity()))
+            ? ExactMath.addQuantities(
+                order.filledQuantity,
+                ExactMath.minQuantity(event.quantity, order.getMaxOpenQuantity()))
             : ExactMath.subtractQuantities(order.filledQuantity, event.quantity);
     order.reserve();
   }

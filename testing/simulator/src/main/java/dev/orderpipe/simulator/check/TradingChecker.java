@@ -1,9 +1,7 @@
 package dev.orderpipe.simulator.check;
 
-import java.math.BigDecimal;
 import dev.orderpipe.protocol.Prices;
 import dev.orderpipe.protocol.Quantities;
-import java.util.stream.Stream;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.workload.RequestValues;
@@ -11,6 +9,7 @@ import dev.orderpipe.workload.model.AccountSnapshot;
 import dev.orderpipe.workload.model.BrokerModel;
 import dev.orderpipe.workload.model.ModelAccount;
 import dev.orderpipe.workload.model.ModelOrder;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,7 +87,8 @@ public final class TradingChecker {
     ModelAccount account = model.getAccount(request.account());
     AccountSnapshot before = account.getSnapshot();
     String accountType = account.isCash() ? "cash" : "credit";
-    if ((reason == Reason.OVERFLOW || reason == Reason.PRICE_COLLAR) && hasExtremeOperand(request, before)) {
+    if ((reason == Reason.OVERFLOW || reason == Reason.PRICE_COLLAR)
+        && hasExtremeOperand(request, before)) {
       decisionCounts.merge("unchecked_" + reason, 1L, Long::sum);
       return;
     }
@@ -119,7 +120,10 @@ public final class TradingChecker {
         Long::sum);
   }
 
-  /** The stage may reject these if an intermediate result does not fit, although the exact one would. */
+  /**
+   * The stage may reject these if an intermediate result does not fit, although the exact one
+   * would.
+   */
   private boolean hasExtremeOperand(LoggedRequest request, AccountSnapshot account) {
     if (request.quantity() == 0 || request.type() == RecordType.SET_POSITION) {
       return false;

@@ -1,0 +1,39 @@
+package dev.orderpipe.simulator.trading;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.simulatedio.Simulation;
+import java.io.IOException;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A run throws at the first difference. {@code scripts/simulate SEED --stages} traces a seed. */
+class DifferentialRunTest {
+  private static final int SEED_COUNT = 40;
+
+  @Test
+  void stagesDecideLikeTheModelAndReachEveryRule() throws IOException {
+    Set<String> counterNames = new HashSet<>();
+    for (long seed = 1; seed <= SEED_COUNT; seed++) {
+      counterNames.addAll(new DifferentialRun(new Simulation(seed)).execute().keySet());
+    }
+
+    Set<Reason> unreachedReasons = EnumSet.allOf(Reason.class);
+    unreachedReasons.removeIf(
+        reason ->
+            !reason.outcome().isDecision()
+                || counterNames.contains("simulator_" + reason + "_replies_total"));
+    assertThat(unreachedReasons)
+        .isSubsetOf(
+            Reason.MALFORMED,
+            Reason.NOT_PERMITTED,
+            Reason.GATEWAY_REJECTED,
+            Reason.POSSIBLE_DUPLICATE,
+            Reason.TOO_MANY_ACCOUNTS,
+            Reason.TOO_MANY_POSITIONS,
+            Reason.TOO_MANY_INSTRUMENTS);
+  }
+}

@@ -34,9 +34,10 @@
     <field name="receivedCounts" id="3" type="NodeCounters"/>
     <field name="lostCounts" id="4" type="NodeCounters"/>
     <field name="relay" id="5" type="int8"/>
-    <!-- Whether the client has refused a request since its previous probe, other than as the excess
-         over a partition that runs at full speed. -->
+    <!-- Whether the client has refused a request as overloaded since its previous probe: saturated
+         if it was the excess over a partition that runs at full speed, and otherwise overloaded. -->
     <field name="overloaded" id="6" type="int8"/>
+    <field name="saturated" id="7" type="int8"/>
   </sbe:message>
 
   <!-- A compare-and-set on the gateway's session number; idempotent by nonce. For an operator the

@@ -9,10 +9,10 @@ import java.time.Duration;
  * exceeds every earlier second's while the partition is as fast as ever. See journal/admission.md.
  */
 final class OverloadDetector {
-  private static final int SAMPLES_PER_MAX_DELAY = 40;
+  private static final int SAMPLES_PER_MAX_DELAY = 50;
 
   /** The length of a trend, and of the time without a refusal that ends an overload. */
-  private static final int TREND_SAMPLE_COUNT = 4;
+  private static final int TREND_SAMPLE_COUNT = 5;
 
   private static final double MIN_GROWTH_RATIO = 1.125;
   private static final double MIN_SURGE_RATIO = 1.5;
@@ -34,6 +34,7 @@ final class OverloadDetector {
   private boolean hasRefusalInPeriod;
   private int growingSampleCount;
   private int surgeSampleCount;
+private int slowSampleCount;
   private int samplesSinceRefusal;
   private boolean overloaded;
 
@@ -80,9 +81,9 @@ final class OverloadDetector {
     return overloaded;
   }
 
-  /** Returns whether the partition now decides clearly fewer requests than it has before. */
-  boolean isPartitionSlow() {
-    return decided.getRate() < MIN_FULL_SPEED_RATIO * decided.getPeakRate();
+  /** Returns whether the session is overloaded although the partition is as fast as ever. */
+  boolean isSaturated() {
+    return overloaded && slowSampleCount < TREND_SAMPLE_COUNT && isWarm();
   }
 
   private void finishSample(long nowNs) {
@@ -91,7 +92,9 @@ final class OverloadDetector {
     offered.finishSample(durationNs);
     transmitted.finishSample(durationNs);
     decided.finishSample(durationNs);
-    boolean isGrowing = offered.getRate() > MIN_GROWTH_RATIO * transmitted.getRate();
+    boolean isSlow = decided.getRate() < MIN_FULL_SPEED_RATIO * decided.getPeakRate();
+slowSampleCount = isSlow ? slowSampleCount + 1 : 0;
+boolean isGrowing = offered.getRate() > MIN_GROWTH_RATIO * transmitted.getRate();
     growingSampleCount = isGrowing ? growingSampleCount + 1 : 0;
     surgeSampleCount = isGrowing && isSurge() ? surgeSampleCount + 1 : 0;
     if (overloaded && ++samplesSinceRefusal > TREND_SAMPLE_COUNT) {
@@ -109,7 +112,10 @@ final class OverloadDetector {
 
   private boolean isSurge() {
     return offered.getRate() > MIN_SURGE_RATIO * transmitted.getPeakRate()
-        && !isPartitionSlow()
-        && decided.getTotal() >= WARM_UP_REQUEST_COUNT;
+        && slowSampleCount == 0 && isWarm();
+}
+
+private boolean isWarm() {
+return decided.getTotal() >= WARM_UP_REQUEST_COUNT;
   }
 }

@@ -97,7 +97,8 @@ final class PartitionClient {
   void runTimers(long nowNs) {
     this.nowNs = nowNs;
     window.reportTimeouts(nowNs);
-    backlog.shedIfDue();
+    boolean hasOverloadStarted = backlog.isSheddingDue();
+backlog.shedIfDue();
     backlog.refuseExpired(nowNs);
     if (isRefusing()) {
       backlog.refuseAll(Reason.UNAVAILABLE);
@@ -106,9 +107,10 @@ final class PartitionClient {
     if (sender.sendDueRequests(session, transport.getOutbox(sequencers.getTarget()), nowNs)) {
       link.recordSentRequests();
     }
-    sendControlMessages();
-
-    publishDeadline();
+    if (hasOverloadStarted) {
+// The leader must know before it takes its load for a slow machine.
+control.recordRefusal(overload.isSaturated());
+control.sendProbes(session, /* isPeriodic= */ false, nowNs); } sendControlMessages(); publishDeadline();
   }
 
   /** Ends the coalescing delay, because another session's datagram is about to leave. */
@@ -187,7 +189,7 @@ final class PartitionClient {
       forgetTimeline();
     }
     link.beginSending(context.access().principal());
-    control.sendProbes(session, nowNs);
+    control.sendProbes(session, /* isPeriodic= */ false, nowNs);
     publishDeadline();
     context.messageListener().accept(partition);
   }
@@ -321,7 +323,7 @@ final class PartitionClient {
     link.getSites().requestMapIfDue(isOverdue, nowNs);
     if ((isOverdue && repairs.tryAcquireProbes(sequencers.getLastProbeNs(), nowNs))
         || nowNs >= getProbeDeadlineNs()) {
-      control.sendProbes(session, nowNs);
+      control.sendProbes(session, /* isPeriodic= */ !isOverdue && session.isOpen(), nowNs);
     }
     if (isOverdue && !window.isEmpty()) {
       repairWindow();
@@ -359,10 +361,7 @@ final class PartitionClient {
       return false;
     }
     overload.recordRefusal();
-    // Another leader would be saturated too, so the leader learns only of a slow partition.
-    if (!overload.isOverloaded() || overload.isPartitionSlow()) {
-      control.recordOverload();
-    }
+    control.recordRefusal(overload.isSaturated());
     return true;
   }
 

@@ -10,7 +10,7 @@ import dev.orderpipe.protocol.Limits;
  */
 final class WindowController {
   /** Also the least limit. It must amortize the fixed cost of a round on the slowest machine. */
-  static final int QUEUED_REQUEST_COUNT = 1024;
+  static final int QUEUED_REQUEST_COUNT = 512;
 
   private static final int SMOOTHING_DIVISOR = 4;
 

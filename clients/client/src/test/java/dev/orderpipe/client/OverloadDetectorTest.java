@@ -33,7 +33,7 @@ class OverloadDetectorTest {
   void lastingSlowdownIsAnOverloadAtTheDelayLimit() {
     warmUp();
     assertThat(findOverloadStart(5000, PEAK, PEAK / 2)).isBetween(2000, 2010);
-    assertThat(detector.isPartitionSlow()).isTrue();
+    assertThat(detector.isSaturated()).isFalse();
   }
 
   @Test
@@ -41,9 +41,9 @@ class OverloadDetectorTest {
     for (int round = 0; round < 3; round++) {
       warmUp();
       assertThat(detector.isOverloaded()).isFalse();
-      assertThat(findOverloadStart(3000, 3 * CAPACITY, CAPACITY)).isBetween(75, 130);
+      assertThat(findOverloadStart(3000, 3 * CAPACITY, CAPACITY)).isBetween(80, 130);
       assertThat(detector.isOverloaded()).isTrue();
-      assertThat(detector.isPartitionSlow()).isFalse();
+      assertThat(detector.isSaturated()).isTrue();
     }
   }
 

@@ -52,7 +52,7 @@ class SequencerGroupTest {
   }
 
   private void sendNextProbe() {
-    group.recordProbe(group.getProbeDeadlineNs(/* isLossReportDue= */ false));
+    group.recordProbe(/* isKeepAlive= */ false, group.getProbeDeadlineNs(/* isLossReportDue= */ false));
   }
 
   /** The member in slot 0 leads. */

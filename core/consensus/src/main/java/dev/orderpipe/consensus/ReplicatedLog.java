@@ -65,6 +65,12 @@ public interface ReplicatedLog extends Agent {
   void recordRefusal();
 
   /**
+   * Tells the leader that a client refuses only the excess over the partition's capacity. Any leader
+   * would be slower than its followers then, so it keeps its view.
+   */
+  void recordSaturation();
+
+  /**
    * Excludes {@code slot} from leading as long as the other two members are responsive. An excluded
    * leader offers a handover. Every member should make this call when it applies a membership
    * change.

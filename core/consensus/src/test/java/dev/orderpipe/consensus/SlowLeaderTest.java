@@ -44,6 +44,17 @@ class SlowLeaderTest extends GroupScenario {
   }
 
   @Test
+  void saturatedLeaderKeepsItsViewUntilTheSaturationEnds() {
+    setDelay(leader, 3, 3);
+    for (int report = 0; report < 20; report++) {
+      leader.log.recordSaturation();
+      runLoad(100);
+    }
+    assertThat(leader.log.getView()).isEqualTo(firstView);
+    assertOneHandover();
+  }
+
+  @Test
   void leaderWithASlowDiskHandsOverOnce() {
     leader.dataDisk.setLatency(Duration.ofMillis(4), Duration.ofMillis(6));
     assertOneHandover();

@@ -207,6 +207,11 @@ public final class LogMember
   }
 
   @Override
+  public void recordSaturation() {
+    selection.recordSaturation();
+  }
+
+  @Override
   public void setExcluded(int slot, boolean excluded) {
     selection.setExcluded(slot, excluded);
   }

@@ -1,5 +1,6 @@
 package dev.orderpipe.consensus.state;
 
+import dev.orderpipe.consensus.DetectionSettings;
 import java.time.Duration;
 
 /**
@@ -10,8 +11,7 @@ public final class FailureDetector {
 
   private static final long MAX_MARGIN_NS = 400_000_000;
 
-  /** The time constant of the peak's exponential decay. */
-  private static final double DECAY_NS = 5e9;
+  
 
   /** An idle peer has a long interval, and wakes up less punctually than a busy one. */
   private static final int MAX_INTERVAL_PER_MARGIN = 2;
@@ -22,6 +22,7 @@ public final class FailureDetector {
   private static final long GRACE_MARGIN_NS = 60_000_000;
 
   private final long minMarginNs;
+private final double decayNs;
   private long gracePeriodEndNs;
 
   private long lastArrivalNs;
@@ -29,14 +30,13 @@ public final class FailureDetector {
   private double peakLatenessNs;
   private boolean terminated;
 
-  FailureDetector(Duration minMargin) {
-    minMarginNs = minMargin.toNanos();
+  FailureDetector(DetectionSettings settings) { minMarginNs = settings.minSilenceMargin().toNanos(); decayNs = (double) settings.latenessDecay().toNanos();
   }
 
   /** {@code sameIncarnation} is false after a restart, whose duration says nothing about load. */
   void recordArrival(long nowNs, long nextIntervalNs, boolean sameIncarnation) {
     long latenessNs = getLatenessNs(nowNs);
-    peakLatenessNs /= 1 + (nowNs - lastArrivalNs) / DECAY_NS;
+    peakLatenessNs /= 1 + (nowNs - lastArrivalNs) / decayNs;
     if (sameIncarnation && latenessNs <= MAX_MARGIN_NS) {
       peakLatenessNs = Math.max(peakLatenessNs, (double) latenessNs);
     }

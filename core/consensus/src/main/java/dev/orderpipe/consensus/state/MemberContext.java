@@ -40,7 +40,7 @@ public record MemberContext(
             slot,
             store.getVotes(),
             clock,
-            settings.detection().minSilenceMargin(),
+            settings.detection(),
             new DelayMeter(slot, environment)),
         new Messenger(transport),
         new ReorderBuffer(settings.store().cacheBytes() / 2),

@@ -1,5 +1,6 @@
 package dev.orderpipe.consensus.state;
 
+import dev.orderpipe.consensus.DetectionSettings;
 import dev.orderpipe.consensus.codec.Phase;
 import dev.orderpipe.consensus.codec.StatusDecoder;
 import dev.orderpipe.consensus.store.VoteStore;
@@ -30,10 +31,10 @@ public final class Members {
       int ownSlot,
       VoteStore votes,
       ProtocolClock clock,
-      Duration minSilenceMargin,
+      DetectionSettings detection,
       DelayMeter delayMeter) {
     detectors =
-        Stream.generate(() -> new FailureDetector(minSilenceMargin))
+        Stream.generate(() -> new FailureDetector(detection))
             .limit(NodeId.GROUP_SIZE)
             .toList();
     this.delayMeter = delayMeter;

@@ -1,5 +1,6 @@
 package dev.orderpipe.consensus.view;
 
+import java.util.concurrent.TimeUnit;
 import dev.orderpipe.consensus.codec.Phase;
 import dev.orderpipe.consensus.state.MemberContext;
 import dev.orderpipe.consensus.state.MemberStatus;
@@ -52,7 +53,8 @@ public final class ViewChange {
     if (isSuspecting(members.getFirstPeer()) || isSuspecting(members.getSecondPeer())) {
       String cause = findSuspicionCause();
       if (cause != null && LogSelection.isQuorum(listPossibleVoters())) {
-        view.enterView(selection.selectNextView(), cause);
+        long latenessNs = members.getDetector(view.getLeaderSlot()).getLatenessNs(clock.getNowNs());
+view.enterView(selection.selectNextView(), view.isLeaderSlot() || latenessNs <= 0 ? cause : cause + "; its status is " + TimeUnit.NANOSECONDS.toMillis(latenessNs) + " ms late");
       }
     }
   }

@@ -37,7 +37,7 @@ class MembersTest {
 
   private Members createMembers() {
     DelayMeter meter = new DelayMeter(0, simulation.createProcess("meter"));
-    return new Members(0, votes, clock, DetectionSettings.TOLERANT.minSilenceMargin(), meter);
+    return new Members(0, votes, clock, DetectionSettings.TOLERANT, meter);
   }
 
   @Test

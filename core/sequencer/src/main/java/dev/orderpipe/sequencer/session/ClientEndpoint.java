@@ -185,8 +185,7 @@ public final class ClientEndpoint {
     switch (type) {
       case SESSION_PROBE -> {
         if (probe.overloaded() != 0) {
-          log.recordRefusal();
-        }
+          log.recordRefusal(); } else if (probe.saturated() != 0) { log.recordSaturation(); }
         intake.onProbe(route, getProbedSessionId(), probe.nonce());
       }
       case OPEN_SESSION ->

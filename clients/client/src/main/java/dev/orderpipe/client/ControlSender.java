@@ -29,7 +29,7 @@ final class ControlSender {
   private int replyMessageCount;
   private boolean hasNewLoss;
   private boolean wasOverloaded;
-private boolean wasSaturated;
+  private boolean wasSaturated;
 
   private final long[] lostCountsByReplySlot = new long[NodeId.GROUP_SIZE];
 
@@ -52,18 +52,20 @@ private boolean wasSaturated;
   }
 
   void recordRefusal(boolean isSaturated) {
-wasOverloaded |= !isSaturated;
-wasSaturated |= isSaturated;
-}
+    wasOverloaded |= !isSaturated;
+    wasSaturated |= isSaturated;
+  }
 
   /** Returns whether a probe would tell the sequencers something new about the reply replicas. */
   boolean isLossReportDue() {
     return hasNewLoss || replyMessageCount >= DATAGRAMS_PER_LOSS_REPORT;
   }
 
-  /** While all is well, an {@code isPeriodic} probe without a loss report goes only to the leader. */
-void sendProbes(Session session, boolean isPeriodic, long nowNs) {
-boolean isKeepAlive = isPeriodic && !isLossReportDue();
+  /**
+   * While all is well, an {@code isPeriodic} probe without a loss report goes only to the leader.
+   */
+  void sendProbes(Session session, boolean isPeriodic, long nowNs) {
+    boolean isKeepAlive = isPeriodic && !isLossReportDue();
     replyMessageCount = 0;
     hasNewLoss = false;
     sequencers.recordProbe(isKeepAlive, nowNs);
@@ -71,14 +73,17 @@ boolean isKeepAlive = isPeriodic && !isLossReportDue();
       transport.getSlotChannel().searchTable(nowNs);
     }
     for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-if (!sequencers.needsProbe(slot)) { continue; }
-Outbox outbox = transport.getOutbox(NodeId.of(Role.SEQUENCER, slot));
+      if (!sequencers.needsProbe(slot)) {
+        continue;
+      }
+      Outbox outbox = transport.getOutbox(NodeId.of(Role.SEQUENCER, slot));
       int offset = outbox.claim(MessageType.SESSION_PROBE, SessionProbeEncoder.BLOCK_LENGTH);
       probe
           .wrap(outbox.getBuffer(), offset)
           .sessionId(session.getId())
           .nonce(session.getNonce())
-          .overloaded(Flags.encode(wasOverloaded)).saturated(Flags.encode(wasSaturated))
+          .overloaded(Flags.encode(wasOverloaded))
+          .saturated(Flags.encode(wasSaturated))
           .relay(Flags.encode(sequencers.isRelay(slot)));
       for (int index = 0; index < NodeId.COUNT; index++) {
         NodeId node = NodeId.ALL.get(index);
@@ -87,7 +92,7 @@ Outbox outbox = transport.getOutbox(NodeId.of(Role.SEQUENCER, slot));
       }
     }
     wasOverloaded = false;
-wasSaturated = false;
+    wasSaturated = false;
   }
 
   void sendOpen(Session session, long gatewayEpoch) {

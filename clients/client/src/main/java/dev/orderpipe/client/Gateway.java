@@ -193,6 +193,14 @@ public final class Gateway implements Agent, AutoCloseable {
     return closeReason == null && availablePartitions.get(partition);
   }
 
+  /**
+   * Returns whether the requests that wait for transmission to {@code partition} take a round trip
+   * or longer to send. A caller with several clients should then pause the busiest ones.
+   */
+  public boolean isBacklogged(int partition) {
+    return partitions[partition].isBacklogged();
+  }
+
   /** Returns why some partition refuses orders whatever the load, or null if none does. */
   public @Nullable Reason findRefusalReason() {
     if (!isAvailable()) {

@@ -34,7 +34,7 @@ final class OverloadDetector {
   private boolean hasRefusalInPeriod;
   private int growingSampleCount;
   private int surgeSampleCount;
-private int slowSampleCount;
+  private int slowSampleCount;
   private int samplesSinceRefusal;
   private boolean overloaded;
 
@@ -93,8 +93,8 @@ private int slowSampleCount;
     transmitted.finishSample(durationNs);
     decided.finishSample(durationNs);
     boolean isSlow = decided.getRate() < MIN_FULL_SPEED_RATIO * decided.getPeakRate();
-slowSampleCount = isSlow ? slowSampleCount + 1 : 0;
-boolean isGrowing = offered.getRate() > MIN_GROWTH_RATIO * transmitted.getRate();
+    slowSampleCount = isSlow ? slowSampleCount + 1 : 0;
+    boolean isGrowing = offered.getRate() > MIN_GROWTH_RATIO * transmitted.getRate();
     growingSampleCount = isGrowing ? growingSampleCount + 1 : 0;
     surgeSampleCount = isGrowing && isSurge() ? surgeSampleCount + 1 : 0;
     if (overloaded && ++samplesSinceRefusal > TREND_SAMPLE_COUNT) {
@@ -112,10 +112,11 @@ boolean isGrowing = offered.getRate() > MIN_GROWTH_RATIO * transmitted.getRate()
 
   private boolean isSurge() {
     return offered.getRate() > MIN_SURGE_RATIO * transmitted.getPeakRate()
-        && slowSampleCount == 0 && isWarm();
-}
+        && slowSampleCount == 0
+        && isWarm();
+  }
 
-private boolean isWarm() {
-return decided.getTotal() >= WARM_UP_REQUEST_COUNT;
+  private boolean isWarm() {
+    return decided.getTotal() >= WARM_UP_REQUEST_COUNT;
   }
 }

@@ -98,7 +98,7 @@ final class PartitionClient {
     this.nowNs = nowNs;
     window.reportTimeouts(nowNs);
     boolean hasOverloadStarted = backlog.isSheddingDue();
-backlog.shedIfDue();
+    backlog.shedIfDue();
     backlog.refuseExpired(nowNs);
     if (isRefusing()) {
       backlog.refuseAll(Reason.UNAVAILABLE);
@@ -108,9 +108,12 @@ backlog.shedIfDue();
       link.recordSentRequests();
     }
     if (hasOverloadStarted) {
-// The leader must know before it takes its load for a slow machine.
-control.recordRefusal(overload.isSaturated());
-control.sendProbes(session, /* isPeriodic= */ false, nowNs); } sendControlMessages(); publishDeadline();
+      // The leader must know before it takes its load for a slow machine.
+      control.recordRefusal(overload.isSaturated());
+      control.sendProbes(session, /* isPeriodic= */ false, nowNs);
+    }
+    sendControlMessages();
+    publishDeadline();
   }
 
   /** Ends the coalescing delay, because another session's datagram is about to leave. */
@@ -218,6 +221,10 @@ control.sendProbes(session, /* isPeriodic= */ false, nowNs); } sendControlMessag
 
   boolean isAvailable() {
     return session.isOpen() && !isRefusing();
+  }
+
+  boolean isBacklogged() {
+    return backlog.size() >= window.getLimit();
   }
 
   boolean hasLowDisk() {

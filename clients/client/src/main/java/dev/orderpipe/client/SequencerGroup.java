@@ -68,8 +68,8 @@ final class SequencerGroup {
   private int targetSlot;
   private boolean lowDisk;
 
-/** The followers were not sent the last probe, so the leader answers for them. */
-private boolean isProbingOnlyLeader;
+  /** The followers were not sent the last probe, so the leader answers for them. */
+  private boolean isProbingOnlyLeader;
 
   /** Cached, because each request reads it. */
   private boolean available;
@@ -87,9 +87,11 @@ private boolean isProbingOnlyLeader;
 
   void applyStatus(int senderSlot, SessionStatusDecoder status) {
     memberSilences[senderSlot].reset();
-if (isProbingOnlyLeader && senderSlot == leaderSlot) {
-for (Silence silence : memberSilences) { silence.reset(); }
-}
+    if (isProbingOnlyLeader && senderSlot == leaderSlot) {
+      for (Silence silence : memberSilences) {
+        silence.reset();
+      }
+    }
     if (status.available() != 0) {
       // The other members' flags are older, and must not decide alone if this member restarts.
       Arrays.fill(availableFlags, true);
@@ -147,15 +149,17 @@ for (Silence silence : memberSilences) { silence.reset(); }
   }
 
   /** Returns whether the member in {@code slot} must get the probe that was recorded last. */
-boolean needsProbe(int slot) {
-return !isProbingOnlyLeader || slot == leaderSlot;
-}
+  boolean needsProbe(int slot) {
+    return !isProbingOnlyLeader || slot == leaderSlot;
+  }
 
-/** {@code isKeepAlive} is whether the probe has nothing to repair or report. */
-void recordProbe(boolean isKeepAlive, long nowNs) {
-isProbingOnlyLeader = isKeepAlive && targetSlot == leaderSlot && availableFlags[leaderSlot];
-for (Silence silence : memberSilences) { isProbingOnlyLeader &= silence.outstandingCount == 0; }
-if (remainingHoldNs > 0) {
+  /** {@code isKeepAlive} is whether the probe has nothing to repair or report. */
+  void recordProbe(boolean isKeepAlive, long nowNs) {
+    isProbingOnlyLeader = isKeepAlive && targetSlot == leaderSlot && availableFlags[leaderSlot];
+    for (Silence silence : memberSilences) {
+      isProbingOnlyLeader &= silence.outstandingCount == 0;
+    }
+    if (remainingHoldNs > 0) {
       boolean isAnswered = memberSilences[leaderSlot].outstandingCount == 0;
       remainingHoldNs = isAnswered ? remainingHoldNs - (nowNs - lastProbeNs) : RELAY_HOLD_NS;
     }
@@ -175,9 +179,9 @@ if (remainingHoldNs > 0) {
    * route and the availability.
    */
   long getProbeDeadlineNs(boolean isLossReportDue) {
-if (isProbingOnlyLeader && leaderSlot != NO_LEADER && !availableFlags[leaderSlot]) {
-return 0; // Only the followers can tell an outage from a leader that is cut off.
-}
+    if (isProbingOnlyLeader && leaderSlot != NO_LEADER && !availableFlags[leaderSlot]) {
+      return 0; // Only the followers can tell an outage from a leader that is cut off.
+    }
     boolean active =
         isLossReportDue || !isAvailabilityCurrent() || routeSilence.outstandingCount > 0;
     return lastProbeNs + (active ? activeProbeIntervalNs : idleProbeIntervalNs);

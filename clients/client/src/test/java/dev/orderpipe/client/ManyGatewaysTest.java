@@ -42,14 +42,14 @@ class ManyGatewaysTest {
   }
 
   @Test
-void anIdleSessionProbesOnlyTheLeader() {
-simulation.runFor(ofMillis(10_000));
-assertThat(partition.probeCount).isBetween(9, 10);
-assertThat(client.gateway.isAvailable()).isTrue();
-}
+  void anIdleSessionProbesOnlyTheLeader() {
+    simulation.runFor(ofMillis(10_000));
+    assertThat(partition.probeCount).isBetween(9, 10);
+    assertThat(client.gateway.isAvailable()).isTrue();
+  }
 
-@Test
-void sendsThroughAFollower() {
+  @Test
+  void sendsThroughAFollower() {
     network.partition(PROCESS_NAME, "p0-sequencer-1");
     client.submitDeposit();
     simulation.runFor(ofMillis(600));

@@ -52,7 +52,8 @@ class SequencerGroupTest {
   }
 
   private void sendNextProbe() {
-    group.recordProbe(/* isKeepAlive= */ false, group.getProbeDeadlineNs(/* isLossReportDue= */ false));
+    group.recordProbe(
+        /* isKeepAlive= */ false, group.getProbeDeadlineNs(/* isLossReportDue= */ false));
   }
 
   /** The member in slot 0 leads. */

@@ -13,14 +13,16 @@ import java.time.Duration;
  *     against flapping, may be overridden. On shared cores, leading alone causes such an excess.
  */
 public record DetectionSettings(
-    Duration minSilenceMargin, Duration latenessDecay,
+    Duration minSilenceMargin,
+    Duration latenessDecay,
     Duration minSlowExcess,
     Duration delayWindow,
     boolean permitsOverrides) {
   /** For a polling thread that has a core of its own. */
   public static final DetectionSettings FAST =
       new DetectionSettings(
-          Duration.ofMillis(6), Duration.ofSeconds(1),
+          Duration.ofMillis(6),
+          Duration.ofSeconds(1),
           Duration.ofMillis(1),
           Duration.ofMillis(25),
           /* permitsOverrides= */ true);
@@ -28,7 +30,8 @@ public record DetectionSettings(
   /** For a polling thread that waits for its core. */
   public static final DetectionSettings TOLERANT =
       new DetectionSettings(
-          Duration.ofMillis(60), Duration.ofSeconds(5),
+          Duration.ofMillis(60),
+          Duration.ofSeconds(5),
           Duration.ofMillis(10),
           Duration.ofMillis(100),
           /* permitsOverrides= */ false);

@@ -65,8 +65,8 @@ public interface ReplicatedLog extends Agent {
   void recordRefusal();
 
   /**
-   * Tells the leader that a client refuses only the excess over the partition's capacity. Any leader
-   * would be slower than its followers then, so it keeps its view.
+   * Tells the leader that a client refuses only the excess over the partition's capacity. Any
+   * leader would be slower than its followers then, so it keeps its view.
    */
   void recordSaturation();
 

@@ -89,7 +89,10 @@ class ReplyMergingTest {
           }
           cluster.getSimulation().runFor(Duration.ofMillis(400));
           assertThat(getCount(cluster, "client_reply_naks_total")).isEqualTo(nakCount);
-          assertThat(getCount(cluster, "reply_merge_timeouts_total")).isGreaterThan(timeoutCount);
+          // A wrong decision reaches the reply replica only if its copy arrives first.
+          if (fault != ReplicaFault.WRONG_DECISION) {
+            assertThat(getCount(cluster, "reply_merge_timeouts_total")).isGreaterThan(timeoutCount);
+          }
           replica.getProcess().resume();
           replica.startIfDown();
         });

@@ -133,6 +133,11 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
   }
 
   @Override
+  public boolean isBacklogged(int partition) {
+    return gateway.isBacklogged(partition);
+  }
+
+  @Override
   public int getTradingDay(long account) {
     return gateway.getTradingDay(gateway.getPartition(account));
   }

@@ -30,6 +30,11 @@ public interface Pipeline {
   /** Returns whether {@code partition} accepts at least cancels. */
   boolean isAvailable(int partition);
 
+  /** See {@link dev.orderpipe.client.Gateway#isBacklogged}. */
+  default boolean isBacklogged(int partition) {
+    return false;
+  }
+
   long getClusterId();
 
   int getPartitionCount();

@@ -12,6 +12,9 @@ public final class RequestQuota {
   private static final int MIN_UNITS_PER_PARTITION = 2_048;
   private static final int BYTES_PER_UNIT = 512;
 
+  /** A session with fewer unanswered units is never paused for the others' sake. */
+  private static final int MIN_BUSY_UNITS = 16;
+
   private final Pipeline pipeline;
   private final int maxUnitsPerPartition;
   private final int[] unitsByPartition;
@@ -47,7 +50,14 @@ public final class RequestQuota {
      * pause would delay those of other partitions or last for an outage.
      */
     public boolean requiresPause() {
-      return heldUnits.length == 1 && !hasCapacity(0) && pipeline.isAvailable(0);
+      return heldUnits.length == 1
+          && (!hasCapacity(0) || delaysOthers())
+          && pipeline.isAvailable(0);
+    }
+
+    /** Returns whether a pause is for the quota, and not only for the library's backlog. */
+    public boolean isExhausted() {
+      return !hasCapacity(0);
     }
 
     public boolean tryAcquire(int partition, int units) {
@@ -64,6 +74,14 @@ public final class RequestQuota {
       heldUnits[partition] -= units;
       unitsByPartition[partition] -= units;
       holderCountsByPartition[partition] -= heldUnits[partition] == 0 ? 1 : 0;
+    }
+
+    /** The library sends in order, so all other sessions would wait behind a longer backlog. */
+    private boolean delaysOthers() {
+      long units = heldUnits[0];
+      return units >= MIN_BUSY_UNITS
+          && units * holderCountsByPartition[0] >= unitsByPartition[0]
+          && pipeline.isBacklogged(0);
     }
 
     /** A share's first request may exceed the partition's limit, so that no session starves. */

@@ -35,6 +35,7 @@ final class FakePipeline implements Pipeline {
   final List<GatewayRejection> rejections = new ArrayList<>();
   TradingCalendar calendar = TradingCalendar.createUtc(FixFixture.TODAY, FixFixture.TODAY);
   Reason refusal;
+  boolean backlogged;
   int partitionCount = 1;
 
   /** A partition to which the test submits nothing, or -1. */
@@ -96,6 +97,11 @@ final class FakePipeline implements Pipeline {
   @Override
   public void recordRejection(GatewayRejection rejection) {
     rejections.add(rejection);
+  }
+
+  @Override
+  public boolean isBacklogged(int partition) {
+    return backlogged;
   }
 
   @Override

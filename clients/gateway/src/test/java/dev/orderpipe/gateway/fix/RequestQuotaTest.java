@@ -44,6 +44,19 @@ class RequestQuotaTest {
     assertThat(fillShare(shares.getFirst(), 1)).isEqualTo(MAX_UNITS / 4);
   }
 
+  @Test
+  void aBacklogPausesOnlyTheBusiestSession() {
+    List<Share> shares = createShares(3);
+    shares.get(0).tryAcquire(0, 2000);
+    shares.get(1).tryAcquire(0, 100);
+    shares.get(2).tryAcquire(0, 1);
+    assertThat(shares).noneMatch(Share::requiresPause);
+
+    pipeline.backlogged = true;
+    assertThat(shares).extracting(Share::requiresPause).containsExactly(true, false, false);
+    assertThat(shares.getFirst().isExhausted()).isFalse();
+  }
+
   private List<Share> createShares(int count) {
     return Stream.generate(new RequestQuota(pipeline)::createShare).limit(count).toList();
   }

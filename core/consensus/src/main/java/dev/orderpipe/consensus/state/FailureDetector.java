@@ -1,7 +1,6 @@
 package dev.orderpipe.consensus.state;
 
 import dev.orderpipe.consensus.DetectionSettings;
-import java.time.Duration;
 
 /**
  * Decides whether one peer is silent. Each status announces the time until the next one. The margin
@@ -10,8 +9,6 @@ import java.time.Duration;
 public final class FailureDetector {
 
   private static final long MAX_MARGIN_NS = 400_000_000;
-
-  
 
   /** An idle peer has a long interval, and wakes up less punctually than a busy one. */
   private static final int MAX_INTERVAL_PER_MARGIN = 2;
@@ -22,7 +19,7 @@ public final class FailureDetector {
   private static final long GRACE_MARGIN_NS = 60_000_000;
 
   private final long minMarginNs;
-private final double decayNs;
+  private final double decayNs;
   private long gracePeriodEndNs;
 
   private long lastArrivalNs;
@@ -30,7 +27,9 @@ private final double decayNs;
   private double peakLatenessNs;
   private boolean terminated;
 
-  FailureDetector(DetectionSettings settings) { minMarginNs = settings.minSilenceMargin().toNanos(); decayNs = (double) settings.latenessDecay().toNanos();
+  FailureDetector(DetectionSettings settings) {
+    minMarginNs = settings.minSilenceMargin().toNanos();
+    decayNs = (double) settings.latenessDecay().toNanos();
   }
 
   /** {@code sameIncarnation} is false after a restart, whose duration says nothing about load. */

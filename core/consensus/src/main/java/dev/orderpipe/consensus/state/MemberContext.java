@@ -37,11 +37,7 @@ public record MemberContext(
         store,
         new ViewState(slot, store.getVotes(), environment.getMetrics()),
         new Members(
-            slot,
-            store.getVotes(),
-            clock,
-            settings.detection(),
-            new DelayMeter(slot, environment)),
+            slot, store.getVotes(), clock, settings.detection(), new DelayMeter(slot, environment)),
         new Messenger(transport),
         new ReorderBuffer(settings.store().cacheBytes() / 2),
         new LossLimit(

@@ -5,7 +5,6 @@ import dev.orderpipe.consensus.codec.Phase;
 import dev.orderpipe.consensus.codec.StatusDecoder;
 import dev.orderpipe.consensus.store.VoteStore;
 import dev.orderpipe.protocol.NodeId;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,9 +33,7 @@ public final class Members {
       DetectionSettings detection,
       DelayMeter delayMeter) {
     detectors =
-        Stream.generate(() -> new FailureDetector(detection))
-            .limit(NodeId.GROUP_SIZE)
-            .toList();
+        Stream.generate(() -> new FailureDetector(detection)).limit(NodeId.GROUP_SIZE).toList();
     this.delayMeter = delayMeter;
     this.ownSlot = ownSlot;
     this.votes = votes;

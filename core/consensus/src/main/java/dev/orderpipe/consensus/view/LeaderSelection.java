@@ -42,7 +42,7 @@ public final class LeaderSelection {
   private final boolean defersHandover;
   private long viewStartNs;
   private long refusalExpiryNs;
-private long saturationExpiryNs;
+  private long saturationExpiryNs;
 
   public LeaderSelection(MemberContext context) {
     view = context.view();
@@ -63,15 +63,15 @@ private long saturationExpiryNs;
   }
 
   public void recordSaturation() {
-saturationExpiryNs = clock.getNowNs() + REFUSAL_VALIDITY_NS;
-}
+    saturationExpiryNs = clock.getNowNs() + REFUSAL_VALIDITY_NS;
+  }
 
-/** Returns whether the load exceeds the capacity of a partition that runs at full speed. */
-boolean isSaturated() {
-return clock.getNowNs() < saturationExpiryNs;
-}
+  /** Returns whether the load exceeds the capacity of a partition that runs at full speed. */
+  boolean isSaturated() {
+    return clock.getNowNs() < saturationExpiryNs;
+  }
 
-/** Returns whether clients refuse requests, which costs more than any handover. */
+  /** Returns whether clients refuse requests, which costs more than any handover. */
   boolean areRequestsRefused() {
     return clock.getNowNs() < refusalExpiryNs;
   }

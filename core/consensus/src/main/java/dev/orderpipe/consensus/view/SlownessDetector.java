@@ -74,8 +74,11 @@ public final class SlownessDetector {
       return false;
     }
     if (selection.areRequestsRefused()) {
-      return selection.hasFastSuccessor(/* acceptsRecentlySlow= */ true); }
-if (selection.isSaturated()) { return false; }
+      return selection.hasFastSuccessor(/* acceptsRecentlySlow= */ true);
+    }
+    if (selection.isSaturated()) {
+      return false;
+    }
     long nowNs = context.clock().getNowNs();
     boolean isDue = nowNs >= earliestHandoverNs && budget.hasToken(nowNs);
     boolean permitsOverrides = context.settings().detection().permitsOverrides();

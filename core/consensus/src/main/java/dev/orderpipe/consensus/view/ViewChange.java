@@ -1,6 +1,5 @@
 package dev.orderpipe.consensus.view;
 
-import java.util.concurrent.TimeUnit;
 import dev.orderpipe.consensus.codec.Phase;
 import dev.orderpipe.consensus.state.MemberContext;
 import dev.orderpipe.consensus.state.MemberStatus;
@@ -9,6 +8,7 @@ import dev.orderpipe.consensus.state.ProtocolClock;
 import dev.orderpipe.consensus.state.ViewState;
 import dev.orderpipe.protocol.NodeId;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +54,14 @@ public final class ViewChange {
       String cause = findSuspicionCause();
       if (cause != null && LogSelection.isQuorum(listPossibleVoters())) {
         long latenessNs = members.getDetector(view.getLeaderSlot()).getLatenessNs(clock.getNowNs());
-view.enterView(selection.selectNextView(), view.isLeaderSlot() || latenessNs <= 0 ? cause : cause + "; its status is " + TimeUnit.NANOSECONDS.toMillis(latenessNs) + " ms late");
+        view.enterView(
+            selection.selectNextView(),
+            view.isLeaderSlot() || latenessNs <= 0
+                ? cause
+                : cause
+                    + "; its status is "
+                    + TimeUnit.NANOSECONDS.toMillis(latenessNs)
+                    + " ms late");
       }
     }
   }

@@ -185,7 +185,10 @@ public final class ClientEndpoint {
     switch (type) {
       case SESSION_PROBE -> {
         if (probe.overloaded() != 0) {
-          log.recordRefusal(); } else if (probe.saturated() != 0) { log.recordSaturation(); }
+          log.recordRefusal();
+        } else if (probe.saturated() != 0) {
+          log.recordSaturation();
+        }
         intake.onProbe(route, getProbedSessionId(), probe.nonce());
       }
       case OPEN_SESSION ->

@@ -166,7 +166,7 @@ final class Session {
   private boolean hasCapacity() {
     if (state.share.requiresPause()) {
       state.awaitsQuota = true;
-      hasReachedQuota = true;
+      hasReachedQuota |= state.share.isExhausted();
     } else if (context.clients.isCurrent(context.nowNs)) {
       return true;
     }

@@ -6,7 +6,8 @@ import java.time.Duration;
  * Decides when a session is overloaded, so that it keeps only a short backlog. A growing backlog
  * alone does not show that: a slowdown or a failover, which ends by itself, causes one too. So
  * either the backlog's delay must reach the limit, or the session must see a surge: its load
- * exceeds every earlier second's while the partition is as fast as ever. See journal/admission.md.
+ * exceeds that of the recent seconds while the partition is as fast as ever. See
+ * journal/admission.md.
  */
 final class OverloadDetector {
   private static final int SAMPLES_PER_MAX_DELAY = 50;
@@ -18,15 +19,18 @@ final class OverloadDetector {
   private static final double MIN_SURGE_RATIO = 1.5;
   private static final double MIN_FULL_SPEED_RATIO = 0.75;
 
+  /** Per period, so that one bulk load does not hide all later surges. */
+  private static final double LOAD_PEAK_DECAY = 0.75;
+
   /** Until the partition has decided this many, it or this process may be slow while compiling. */
   static final long WARM_UP_REQUEST_COUNT = 1_000_000;
 
   private final long maxDelayNs;
 
   // Totals, and the rates of their samples.
-  private final RateMeter offered = new RateMeter();
-  private final RateMeter transmitted = new RateMeter();
-  private final RateMeter decided = new RateMeter();
+  private final RateMeter offered = new RateMeter(LOAD_PEAK_DECAY);
+  private final RateMeter transmitted = new RateMeter(/* peakDecay= */ 1);
+  private final RateMeter decided = new RateMeter(/* peakDecay= */ 1);
 
   private long lastSequence;
   private long sampleStartNs;
@@ -103,7 +107,7 @@ final class OverloadDetector {
     }
     if (nowNs - periodStartNs >= maxDelayNs) {
       // An overload must not raise the peaks, or the next one would be no surge.
-      transmitted.finishPeriod(nowNs - periodStartNs, !hasRefusalInPeriod);
+      offered.finishPeriod(nowNs - periodStartNs, !hasRefusalInPeriod);
       decided.finishPeriod(nowNs - periodStartNs, !hasRefusalInPeriod);
       periodStartNs = nowNs;
       hasRefusalInPeriod = false;
@@ -111,7 +115,7 @@ final class OverloadDetector {
   }
 
   private boolean isSurge() {
-    return offered.getRate() > MIN_SURGE_RATIO * transmitted.getPeakRate()
+    return offered.getRate() > MIN_SURGE_RATIO * offered.getPeakRate()
         && slowSampleCount == 0
         && isWarm();
   }

@@ -48,6 +48,15 @@ class OverloadDetectorTest {
   }
 
   @Test
+  void anEarlierBulkLoadHidesNoSurge() {
+    assertThat(findOverloadStart(1000, 3 * CAPACITY, 3 * CAPACITY)).isEqualTo(NEVER);
+    sessionCount = 60;
+    warmUp();
+    warmUp();
+    assertThat(findOverloadStart(1000, 3 * CAPACITY, CAPACITY)).isBetween(80, 130);
+  }
+
+  @Test
   void shortBurstIsNoSurge() {
     warmUp();
     assertThat(findOverloadStart(50, 10 * CAPACITY, CAPACITY)).isEqualTo(NEVER);

@@ -44,6 +44,7 @@ final class PartitionClient {
   private volatile long openOrderLimit;
   private volatile long undatedIdLimit;
   private long nowNs;
+  private boolean isUsed = !Boolean.getBoolean("orderpipe.sessionsOnDemand");
 
   PartitionClient(GatewayContext context, PartitionLink link, int partition) {
     this.link = link;
@@ -84,8 +85,14 @@ final class PartitionClient {
       return Reason.OVERLOADED;
     }
 
-    if (!isAwaitingAnswer()) {
+    if (!isAwaitingAnswer() || !isUsed) {
       progress.restart(submitNs);
+    }
+    boolean wasDormant = isDormant();
+    isUsed = true;
+    if (wasDormant) {
+      link.beginSending(context.access().principal());
+      control.sendOpen(session, holderCheck.getEpoch());
     }
     if (backlog.addRequest(record, tradingDay, tag, submitNs, progress.getServiceTimeNs())) {
       publishDeadline();
@@ -131,7 +138,15 @@ final class PartitionClient {
     context.deadlines().setDeadline(partition, Math.max(nowNs, computeDeadlineNs()));
   }
 
+  /** An unused session neither opens nor probes, unless it must fence a predecessor. */
+  private boolean isDormant() {
+    return !isUsed && session.isOpening() && holderCheck.permitsOpen(session.getNumber(), nowNs);
+  }
+
   private long computeDeadlineNs() {
+    if (isDormant()) {
+      return Long.MAX_VALUE;
+    }
     if (backlog.isSheddingDue() || (!backlog.isEmpty() && isRefusing())) {
       return 0;
     }
@@ -220,7 +235,7 @@ final class PartitionClient {
   }
 
   boolean isAvailable() {
-    return session.isOpen() && !isRefusing();
+    return (session.isOpen() || isDormant()) && !isRefusing();
   }
 
   boolean isBacklogged() {
@@ -292,6 +307,7 @@ final class PartitionClient {
     boolean couldOpen = canOpenSession();
     boolean wasOpen = session.isOpen();
     sequencers.applyStatus(memberSlot, status);
+    isUsed |= status.nonce() != 0;
     calendar.applyStatus(status);
     replies.checkStatus(status, session, nowNs);
     session.applyStatus(status);
@@ -340,7 +356,8 @@ final class PartitionClient {
   }
 
   private boolean canOpenSession() {
-    return session.isOpening()
+    return isUsed
+        && session.isOpening()
         && sequencers.hasResponded()
         && holderCheck.permitsOpen(session.getNumber(), nowNs);
   }

@@ -44,7 +44,6 @@ final class PartitionClient {
   private volatile long openOrderLimit;
   private volatile long undatedIdLimit;
   private long nowNs;
-  private boolean isUsed = !Boolean.getBoolean("orderpipe.sessionsOnDemand");
 
   PartitionClient(GatewayContext context, PartitionLink link, int partition) {
     this.link = link;
@@ -85,14 +84,8 @@ final class PartitionClient {
       return Reason.OVERLOADED;
     }
 
-    if (!isAwaitingAnswer() || !isUsed) {
+    if (!isAwaitingAnswer()) {
       progress.restart(submitNs);
-    }
-    boolean wasDormant = isDormant();
-    isUsed = true;
-    if (wasDormant) {
-      link.beginSending(context.access().principal());
-      control.sendOpen(session, holderCheck.getEpoch());
     }
     if (backlog.addRequest(record, tradingDay, tag, submitNs, progress.getServiceTimeNs())) {
       publishDeadline();
@@ -138,15 +131,7 @@ final class PartitionClient {
     context.deadlines().setDeadline(partition, Math.max(nowNs, computeDeadlineNs()));
   }
 
-  /** An unused session neither opens nor probes, unless it must fence a predecessor. */
-  private boolean isDormant() {
-    return !isUsed && session.isOpening() && holderCheck.permitsOpen(session.getNumber(), nowNs);
-  }
-
   private long computeDeadlineNs() {
-    if (isDormant()) {
-      return Long.MAX_VALUE;
-    }
     if (backlog.isSheddingDue() || (!backlog.isEmpty() && isRefusing())) {
       return 0;
     }
@@ -235,7 +220,7 @@ final class PartitionClient {
   }
 
   boolean isAvailable() {
-    return (session.isOpen() || isDormant()) && !isRefusing();
+    return session.isOpen() && !isRefusing();
   }
 
   boolean isBacklogged() {
@@ -307,7 +292,6 @@ final class PartitionClient {
     boolean couldOpen = canOpenSession();
     boolean wasOpen = session.isOpen();
     sequencers.applyStatus(memberSlot, status);
-    isUsed |= status.nonce() != 0;
     calendar.applyStatus(status);
     replies.checkStatus(status, session, nowNs);
     session.applyStatus(status);
@@ -356,8 +340,7 @@ final class PartitionClient {
   }
 
   private boolean canOpenSession() {
-    return isUsed
-        && session.isOpening()
+    return session.isOpening()
         && sequencers.hasResponded()
         && holderCheck.permitsOpen(session.getNumber(), nowNs);
   }

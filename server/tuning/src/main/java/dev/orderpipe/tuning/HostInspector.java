@@ -62,9 +62,11 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
     this(coreCount, /* hasCpuQuota= */ false, allowsSharedSpinning);
   }
 
-  /** For a node's own process. */
+  /** For a node's own process. The property leaves part of the machine to other programs. */
   public static HostMemory readNodeMemory() {
-    return new HostMemory(getSystemBean().getTotalMemorySize(), Runtime.getRuntime().maxMemory());
+    long maxBytes = Long.getLong("orderpipe.machineMemoryMib", Integer.MAX_VALUE) << 20;
+    return new HostMemory(
+        Math.min(maxBytes, getSystemBean().getTotalMemorySize()), Runtime.getRuntime().maxMemory());
   }
 
   /** For a node that would start with {@code jvmOptions}, whose default heap is half the memory. */

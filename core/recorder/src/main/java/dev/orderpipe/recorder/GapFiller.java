@@ -54,7 +54,7 @@ public final class GapFiller {
     this.store = store;
     this.client = client;
     this.slots = slots;
-    appender = new RecordAppender(store, limits.getFileBytes());
+    appender = RecordAppender.createForRefill(store, limits.getFileBytes());
   }
 
   /** Copies one response for the first of {@code gaps} that a peer can shorten, if there is one. */

@@ -33,7 +33,7 @@ public record SequencerSettings(
     long minFreeDiskBytes,
     @Nullable EndOfDaySchedule endOfDay,
     boolean sharedClock) {
-  private static final Duration DEFAULT_CHECKPOINT_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration DEFAULT_CHECKPOINT_INTERVAL = Duration.ofSeconds(5);
   private static final WindowSize MAX_WINDOW = new WindowSize(2 << 20, 2048);
 
   /** The rest of a link's capacity is for control records and for the slowest replica. */

@@ -13,6 +13,7 @@ final class PartialFile implements Closeable {
   static final int CHUNK_BYTES = 64 << 10;
 
   private static final int SYNC_INTERVAL_BYTES = 4 << 20;
+  private static final int RECEIVED_WRITE_BYTES = 256 << 10;
 
   private final WritePacer pacer;
   private final String name;
@@ -46,12 +47,14 @@ final class PartialFile implements Closeable {
       target.writeBack(length, CHUNK_BYTES);
     }
     length += CHUNK_BYTES;
+    if (!isPaced) {
+      writeBackReceivedBytes();
+      return;
+    }
     if (length % SYNC_INTERVAL_BYTES == 0) {
       target.sync();
     }
-    if (isPaced) {
-      pacer.pauseAfterWrite(length);
-    }
+    pacer.pauseAfterWrite(length);
   }
 
   /** Appends the first {@code byteCount} bytes of {@code chunk}, and makes the content durable. */
@@ -69,5 +72,14 @@ final class PartialFile implements Closeable {
   @Override
   public void close() throws IOException {
     target.close();
+  }
+
+  /** Keeps one write in flight. A sync would send megabytes at once, and flush the device. */
+  private void writeBackReceivedBytes() {
+    if (length % RECEIVED_WRITE_BYTES == 0) {
+      long start = length - RECEIVED_WRITE_BYTES;
+      target.writeBack(Math.max(0, start - RECEIVED_WRITE_BYTES), RECEIVED_WRITE_BYTES);
+      target.startWriteBack(start, RECEIVED_WRITE_BYTES);
+    }
   }
 }

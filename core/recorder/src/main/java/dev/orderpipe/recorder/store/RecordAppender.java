@@ -20,6 +20,8 @@ public final class RecordAppender {
   /** The log's synchronous writes wait behind these, so they are small, and one is in flight. */
   private static final int WRITE_BACK_BYTES = 64 << 10;
 
+  private static final int REFILL_WRITE_BACK_BYTES = 256 << 10;
+
   /** A day's record would otherwise displace the request index from the page cache. */
   private static final int EVICTION_INTERVAL_BYTES = 512 << 10;
 
@@ -27,6 +29,7 @@ public final class RecordAppender {
   private final BlockEncoder encoder = new BlockEncoder();
   private final RecordStore store;
   private final long maxFileBytes;
+  private final int writeBackBytes;
   private @Nullable OpenFile current;
   private long syncedLength;
 
@@ -36,6 +39,16 @@ public final class RecordAppender {
   private record OpenFile(RecordFile description, DiskFile file) {}
 
   public RecordAppender(RecordStore store, long maxFileBytes) {
+    this(store, maxFileBytes, WRITE_BACK_BYTES);
+  }
+
+  /** A refill must outrun the stream many times, and so waits for the disk less often. */
+  public static RecordAppender createForRefill(RecordStore store, long maxFileBytes) {
+    return new RecordAppender(store, maxFileBytes, REFILL_WRITE_BACK_BYTES);
+  }
+
+  private RecordAppender(RecordStore store, long maxFileBytes, int writeBackBytes) {
+    this.writeBackBytes = writeBackBytes;
     this.store = store;
     this.maxFileBytes = maxFileBytes;
   }
@@ -66,15 +79,15 @@ public final class RecordAppender {
     current = new OpenFile(extended, target.file());
     long start = target.description().length();
     long end = extended.length();
-    for (long unit = start / WRITE_BACK_BYTES; unit < end / WRITE_BACK_BYTES; unit++) {
+    for (long unit = start / writeBackBytes; unit < end / writeBackBytes; unit++) {
       if (unit > 0) {
-        target.file().writeBack((unit - 1) * WRITE_BACK_BYTES, WRITE_BACK_BYTES);
+        target.file().writeBack((unit - 1) * writeBackBytes, writeBackBytes);
       }
-      target.file().startWriteBack(unit * WRITE_BACK_BYTES, WRITE_BACK_BYTES);
+      target.file().startWriteBack(unit * writeBackBytes, writeBackBytes);
     }
     if (start / EVICTION_INTERVAL_BYTES < end / EVICTION_INTERVAL_BYTES) {
       store.addSeekPoint(header.firstSequence(), start);
-      target.file().evictFromCache(end - end % EVICTION_INTERVAL_BYTES - WRITE_BACK_BYTES);
+      target.file().evictFromCache(end - end % EVICTION_INTERVAL_BYTES - writeBackBytes);
     }
   }
 

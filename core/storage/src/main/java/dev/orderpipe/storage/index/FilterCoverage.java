@@ -64,9 +64,12 @@ final class FilterCoverage {
     };
   }
 
-  private static boolean canRestart(LocatorSet locators) {
+  /** No merge has begun before the first start, so a loaded table does not wait for its merges. */
+  private boolean canRestart(LocatorSet locators) {
     LocatorMerge merge = locators.getSmallestMerge();
     return locators.getRunCount() >= MIN_RUN_COUNT
-        && (merge == null || merge.getOutput().getRuns().level() > RunFilter.LEVEL);
+        && (covered.equals(NO_RUNS)
+            || merge == null
+            || merge.getOutput().getRuns().level() > RunFilter.LEVEL);
   }
 }

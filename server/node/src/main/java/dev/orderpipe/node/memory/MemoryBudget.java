@@ -22,6 +22,12 @@ public final class MemoryBudget {
   /** A JVM, with the buffers that every node has. */
   private static final long PROCESS_BYTES = 128 * MIB;
 
+  /** A process's garbage and partly used heap pages, or the whole supervisor. */
+  private static final long PROCESS_HEADROOM_BYTES = 64 * MIB;
+
+  /** A sequencer's further buffers: those of its audit record and of transfers. */
+  private static final long SEQUENCER_HEADROOM_BYTES = 64 * MIB;
+
   /** The part of {@link #PROCESS_BYTES} that is on the heap, with a risk replica's spare slabs. */
   private static final long BASE_HEAP_BYTES = 48 * MIB;
 
@@ -91,13 +97,9 @@ public final class MemoryBudget {
 
   /** Returns what the nodes need, if the machine or the heap is too small for their minimums. */
   public Optional<String> findShortage() {
-    if (getMachineSurplusBytes(getReservedBytes()) < 0) {
-      return Optional.of(
-          "the %d nodes of this machine need %d MiB of memory, but it has %d MiB"
-              .formatted(
-                  current.nodes(),
-                  computeTotalMib(getReservedBytes(), USABLE_MACHINE_PERCENT),
-                  memory.machineBytes() / MIB));
+    // Earlier releases started without the headroom, and their machines must still start.
+    if (getMachineSurplusBytes(getReservedBytes() - computeHeadroomBytes(current)) < 0) {
+      return findMissingHeadroom();
     }
     if (getHeapSurplusBytes(getMinHeapBytes()) < 0) {
       return Optional.of(
@@ -107,6 +109,19 @@ public final class MemoryBudget {
                   memory.maxHeapBytes() / MIB));
     }
     return Optional.empty();
+  }
+
+  /** Returns what the nodes need, if their peaks together can exceed the machine's memory. */
+  public Optional<String> findMissingHeadroom() {
+    if (getMachineSurplusBytes(getReservedBytes()) >= 0) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "the %d nodes of this machine need %d MiB of memory, but it has %d MiB"
+            .formatted(
+                current.nodes(),
+                computeTotalMib(getReservedBytes(), USABLE_MACHINE_PERCENT),
+                memory.machineBytes() / MIB));
   }
 
   /** Returns the most gateways with which a node of this heap starts. */
@@ -217,9 +232,15 @@ public final class MemoryBudget {
 
   private static long computeMinBytes(NodeCounts counts, long ringBytes) {
     return counts.nodes() * PROCESS_BYTES
+        + computeHeadroomBytes(counts)
         + countRings(counts) * ringBytes
         + counts.orderReplicas() * (DATED_INDEX_BYTES + MIN_INDEX_SHARE_BYTES)
         + counts.riskReplicas() * MIN_SHARE_BYTES;
+  }
+
+  private static long computeHeadroomBytes(NodeCounts counts) {
+    return (counts.nodes() + 1L) * PROCESS_HEADROOM_BYTES
+        + counts.sequencers() * SEQUENCER_HEADROOM_BYTES;
   }
 
   /** Includes the windows. Only a replica that lags its peers fills one, so a group counts once. */

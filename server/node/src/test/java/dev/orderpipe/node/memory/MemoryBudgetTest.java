@@ -23,7 +23,7 @@ class MemoryBudgetTest {
   private static final String SPARE = "192.0.2.4";
 
   @ParameterizedTest
-  @ValueSource(ints = {4, 8, 32, 256})
+  @ValueSource(ints = {5, 8, 32, 256})
   void growingStructuresOfTwelveNodesLeaveRoomForTheirProcesses(int machineGib) {
     MemoryBudget budget = createBudget(machineGib * GIB, LOOPBACK_HOSTS, "127.0.0.1");
 
@@ -36,10 +36,10 @@ class MemoryBudgetTest {
   /** docs/limits.md rounds these to two digits. The accounts take the room of 320,000 orders. */
   @ParameterizedTest
   @CsvSource({
-    "4, 4, 3400000, 240000000",
+    "4, 4, 2600000, 180000000",
     "4, 16, 28000000, 1400000000",
-    "12, 8, 1900000, 120000000",
-    "12, 32, 17000000, 1300000000"
+    "12, 8, 1100000, 71000000",
+    "12, 32, 16000000, 1300000000"
   })
   void holdsTheDocumentedOpenOrdersAndUndatedIds(
       int nodeCount, int machineGib, long orderCount, long idCount) {
@@ -109,10 +109,35 @@ class MemoryBudgetTest {
         .isLessThanOrEqualTo(heapMib * MIB * 85 / 100);
   }
 
+  /** The peaks are those of benchmarks/run-memory-limit, without the index and the tables. */
+  @ParameterizedTest
+  @ValueSource(ints = {4952, 5120, 6144, 8192, 65_536})
+  void measuredPeaksFitBesideFullStructuresFromTheMinimumOn(int machineMib) {
+    MemoryBudget budget = createBudget(machineMib * MIB, LOOPBACK_HOSTS, "127.0.0.1");
+    long processBytes = (3 * (232 + 130 + 170 + 113) + 61) * MIB;
+    int permanentIndexMib = budget.getUndatedIdCapacity() * 17 / 16 < 1 << 20 ? 56 : 168;
+    long indexBytes =
+        MemoryBudget.DATED_INDEX_BYTES + permanentIndexMib * MIB + budget.getIndexMemoryBytes();
+    long linkBytes = 6 * budget.getMaxRingBytes() + (6 + 3 * 4) * budget.getRingBytes();
+    long tableBytes = budget.getOpenOrderCapacity() * MAX_BYTES_PER_OPEN_ORDER;
+
+    assertThat(budget.findMissingHeadroom()).isEmpty();
+    assertThat(processBytes + linkBytes + 3 * (indexBytes + tableBytes))
+        .isLessThanOrEqualTo(machineMib * MIB * 9 / 10);
+  }
+
+  @Test
+  void machineOfAnEarlierReleaseStartsWithAWarning() {
+    MemoryBudget budget = createBudget(3814 * MIB, LOOPBACK_HOSTS, "127.0.0.1");
+
+    assertThat(budget.findShortage()).isEmpty();
+    assertThat(budget.findMissingHeadroom().orElseThrow()).contains("need 4952 MiB");
+  }
+
   @Test
   void statesTheMemoryThatIsNeeded() {
     assertThat(createBudget(3813 * MIB, LOOPBACK_HOSTS, "127.0.0.1").findShortage())
-        .contains("the 12 nodes of this machine need 3814 MiB of memory, but it has 3813 MiB");
+        .contains("the 12 nodes of this machine need 4952 MiB of memory, but it has 3813 MiB");
     assertThat(createServerBudget(64 * GIB, 225 * MIB).findShortage().orElseThrow())
         .contains("needs a Java heap of 226 MiB, but has 225 MiB");
   }

@@ -143,6 +143,9 @@ public final class NodeRunner {
       NodeOpener opener)
       throws IOException {
     LOG.info("This machine has memory for {}", budget);
+    budget
+        .findMissingHeadroom()
+        .ifPresent(need -> LOG.warn("The kernel can kill a node under load: {}", need));
     environment.getMetrics().register(SummaryMetrics.MAX_GATEWAYS).set(budget.getMaxGatewayCount());
     BudgetMonitor monitor = new BudgetMonitor(node.id(), budget, this::readBudget, environment);
     NodeSettings settings =

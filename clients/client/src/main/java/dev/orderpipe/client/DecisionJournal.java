@@ -4,14 +4,16 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.site.Timeline;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 
 /** One session's received decisions that the standby site may lack, with their requests. */
 final class DecisionJournal {
+  static final long NO_STANDBY = -1;
+
   private static final int CHUNK_BYTES = 8 << 10;
 
   /** Over all partitions of a gateway: about 1,400,000 decisions of the standard traffic. */
@@ -28,19 +30,24 @@ final class DecisionJournal {
   }
 
   private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
-  private final SiteLocator sites;
+
+  private final LongSupplier standbySequence;
   private final int maxChunkCount;
 
   /** The highest sequence number of a received decision that no chunk holds. */
   private long omittedSequence;
 
-  DecisionJournal(SiteLocator sites, int partitionCount) {
-    this.sites = sites;
+  /**
+   * {@code standbySequence} is {@link #NO_STANDBY}, or a sequence number through which the standby
+   * has the log.
+   */
+  DecisionJournal(LongSupplier standbySequence, int partitionCount) {
+    this.standbySequence = standbySequence;
     maxChunkCount = Math.max(MIN_CHUNK_COUNT, MAX_BYTES / CHUNK_BYTES / partitionCount);
   }
 
   void addDecision(long sequence, Reason reason, Buffer records, int offset) {
-    if (!sites.getMap().standby().exists()) {
+    if (standbySequence.getAsLong() == NO_STANDBY) {
       omittedSequence = Math.max(omittedSequence, sequence);
       return;
     }
@@ -56,26 +63,25 @@ final class DecisionJournal {
     chunk.maxSequence = Math.max(chunk.maxSequence, sequence);
   }
 
-  /** Empties this journal, and returns what {@code timeline} lacks of it. */
-  DataLoss takeLoss(int partition, Timeline timeline, long forkSequence) {
+  /** Empties this journal, and returns what the timeline with {@code timelineId} lacks of it. */
+  DataLoss takeLoss(int partition, long timelineId, long forkSequence) {
     List<LostDecision> decisions = new ArrayList<>();
     for (Chunk chunk : chunks) {
       for (int offset = 0, length; offset < chunk.length; offset += HEADER_BYTES + length) {
         length = BatchLayout.getRecordLength(chunk.entries, offset + HEADER_BYTES);
         long sequence = chunk.entries.getLong(offset);
         if (sequence > forkSequence && isRecorded(chunk.entries, offset + HEADER_BYTES)) {
-          Buffer record = new Buffer(length);
-          record.putBytes(0, chunk.entries, offset + HEADER_BYTES, length);
+
           Reason reason =
               Objects.requireNonNull(Reason.fromCode(chunk.entries.getByte(offset + Long.BYTES)));
-          decisions.add(new LostDecision(sequence, reason, record));
+          decisions.add(new LostDecision(sequence, reason, chunk.entries, offset + HEADER_BYTES));
         }
       }
     }
     boolean isComplete = omittedSequence <= forkSequence;
     chunks.clear();
     omittedSequence = 0;
-    return new DataLoss(partition, timeline.id(), forkSequence, decisions, isComplete);
+    return new DataLoss(partition, timelineId, forkSequence, decisions, isComplete);
   }
 
   private static boolean isRecorded(Buffer records, int offset) {
@@ -89,7 +95,7 @@ final class DecisionJournal {
   private Chunk appendChunk() {
     Chunk chunk = chunks.peekFirst();
     if (chunk != null
-        && (chunk.maxSequence <= sites.getStandbySequence() || chunks.size() == maxChunkCount)) {
+        && (chunk.maxSequence <= standbySequence.getAsLong() || chunks.size() == maxChunkCount)) {
       omittedSequence = Math.max(omittedSequence, chunks.removeFirst().maxSequence);
       chunk.length = 0;
       chunk.maxSequence = 0;

@@ -8,6 +8,7 @@ import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.AccountStatus;
 import dev.orderpipe.protocol.record.AccountType;
+import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RejectSubject;
 import dev.orderpipe.protocol.record.RequestFields;
@@ -49,10 +50,16 @@ public final class LostDecision {
   private final Reason reason;
   private final Buffer record;
 
-  LostDecision(long sequence, Reason reason, Buffer record) {
+  /** Copies {@code request}. */
+  public LostDecision(long sequence, Reason reason, Request request) {
+    this(sequence, reason, request.getRecord(), 0);
+  }
+
+  LostDecision(long sequence, Reason reason, Buffer records, int offset) {
     this.sequence = sequence;
     this.reason = reason;
-    this.record = record;
+    record = new Buffer(BatchLayout.getRecordLength(records, offset));
+    record.putBytes(0, records, offset, record.capacity());
   }
 
   /** Returns the position in the abandoned timeline; the new one gives it to another record. */

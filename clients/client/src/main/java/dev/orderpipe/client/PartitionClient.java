@@ -57,7 +57,9 @@ final class PartitionClient {
     control =
         new ControlSender(
             transport, link.isLossReporter(principal), sequencers, environment.getMetrics());
-    journal = new DecisionJournal(link.getSites(), context.access().config().getPartitionCount());
+    journal =
+        new DecisionJournal(
+            link.getSites()::getStandbySequence, context.access().config().getPartitionCount());
     reporter = new ResultReporter(partition, context.handler(), journal);
     overload = new OverloadDetector(context.settings().maxQueueDelay());
     backlog = new Backlog(context.settings(), overload, context.pool(), reporter);
@@ -188,7 +190,7 @@ final class PartitionClient {
     }
     Optional<Timeline> fork = current.findDivergence(previous);
     if (fork.isPresent()) {
-      dataLoss = journal.takeLoss(partition, current.timeline(), fork.get().forkSequence());
+      dataLoss = journal.takeLoss(partition, current.timeline().id(), fork.get().forkSequence());
       forgetTimeline();
     }
     link.beginSending(context.access().principal());

@@ -46,9 +46,12 @@ final class SiteLocator {
     return map;
   }
 
-  /** Returns a sequence number through which a promotion of the standby loses nothing. */
+  /**
+   * Returns a sequence number through which a promotion of the standby loses nothing, if there is
+   * one.
+   */
   long getStandbySequence() {
-    return standbySequence;
+    return map.standby().exists() ? standbySequence : DecisionJournal.NO_STANDBY;
   }
 
   /**

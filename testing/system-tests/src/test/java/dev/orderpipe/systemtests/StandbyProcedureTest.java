@@ -1,24 +1,27 @@
 package dev.orderpipe.systemtests;
 
-import java.nio.file.Path;
-import dev.orderpipe.systemtests.GatewayFixture.GatewayProcess;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import dev.orderpipe.protocol.config.ClusterDirectory;
-import dev.orderpipe.supervisor.support.FileTrees;
-import java.nio.file.Files;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.orderpipe.supervisor.PortReservations;
-import dev.orderpipe.node.status.ServiceState;
-import dev.orderpipe.protocol.site.SiteRole;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
-/** Follows each procedure of docs/standby.md, with a gateway and a subscriber that never restart. */
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.orderpipe.node.status.ServiceState;
+import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.protocol.site.SiteRole;
+import dev.orderpipe.supervisor.PortReservations;
+import dev.orderpipe.supervisor.support.FileTrees;
+import dev.orderpipe.systemtests.GatewayFixture.GatewayProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Follows each procedure of docs/standby.md, with a gateway and a subscriber that never restart.
+ */
 class StandbyProcedureTest {
   private static final String WITHDRAWAL = "{'account':5,'id':'W','amount':40}";
 
@@ -58,7 +61,10 @@ class StandbyProcedureTest {
       loseWithdrawalAndPrimary();
       promoteStandby(gateway);
       reconcile();
-      assertThat(subscriber.awaitResult().assertExitCode(1).output().lines()).map(StandbyProcedureTest::describeEvent).filteredOn(event -> !event.equals("L")).containsExactly("D-1", "timeline_started", "D-1", "D-2", "timeline_started", "D-3", "W");
+      assertThat(subscriber.awaitResult().assertExitCode(1).output().lines())
+          .map(StandbyProcedureTest::describeEvent)
+          .filteredOn(event -> !event.equals("L"))
+          .containsExactly("D-1", "timeline_started", "D-1", "D-2", "timeline_started", "D-3", "W");
       replaceOldPrimary();
     }
   }
@@ -81,12 +87,14 @@ class StandbyProcedureTest {
   }
 
   private static void awaitStandby(ClusterFixture primary) throws IOException {
-    primary.awaitStatus(status -> status.isAvailable() && status.partitions().getFirst().site().lagMillis() == 0);
+    primary.awaitStatus(
+        status -> status.isAvailable() && status.partitions().getFirst().site().lagMillis() == 0);
   }
 
   private void switchOver(ClusterFixture primary, ClusterFixture standby) throws Exception {
     for (int attempt = 0; attempt < 2; attempt++) {
-      assertThat(primary.runCommand("switchover", getPath(standby)).assertExitCode(0).output()).contains(getPath(standby) + " is the primary");
+      assertThat(primary.runCommand("switchover", getPath(standby)).assertExitCode(0).output())
+          .contains(getPath(standby) + " is the primary");
     }
     primary.awaitStatus(status -> status.getState() == ServiceState.STANDBY);
     http.awaitStatus("/v1/accounts/5", 200);
@@ -102,7 +110,8 @@ class StandbyProcedureTest {
     east.runCommand("lag-limit", "--seconds=0").assertExitCode(0);
     http.awaitStatus("/v1/accounts/5", 200);
 
-    assertThat(http.postJson("/v1/withdrawals", WITHDRAWAL, 200).get("outcome").asText()).isEqualTo("accepted");
+    assertThat(http.postJson("/v1/withdrawals", WITHDRAWAL, 200).get("outcome").asText())
+        .isEqualTo("accepted");
     east.runCommand("switchover", getPath(west), "--timeout=1").assertExitCode(1);
     east.runCommand("down").assertExitCode(0);
     west.runCommand("up").assertExitCode(0);
@@ -110,48 +119,66 @@ class StandbyProcedureTest {
 
   private void promoteStandby(GatewayProcess gateway) throws Exception {
     west.runCommand("promote").assertExitCode(2);
-    assertThat(west.runCommand("promote", "--accept-data-loss").assertExitCode(0).output()).containsPattern("timeline 4\\.\\w{8} continues after sequence number \\d+ of \\d{4}-");
+    assertThat(west.runCommand("promote", "--accept-data-loss").assertExitCode(0).output())
+        .containsPattern("timeline 4\\.\\w{8} continues after sequence number \\d+ of \\d{4}-");
     gateway.awaitLogText("The lost decisions are in");
     http.awaitStatus("/v1/accounts/5", 200);
 
     assertThat(http.getAccountField(5, "balance")).isEqualTo("300.0000");
-    assertThat(http.postJson("/v1/withdrawals", WITHDRAWAL, 503).get("reason").asText()).isEqualTo("reconciling");
+    assertThat(http.postJson("/v1/withdrawals", WITHDRAWAL, 503).get("reason").asText())
+        .isEqualTo("reconciling");
     assertThat(west.readJson("status", "--json").get("state").asText()).isEqualTo("reconciling");
   }
 
   private void reconcile() throws Exception {
     List<Path> files = FileTrees.listFiles(directory.resolve("east/logs"), "lost-decisions-*.csv");
     assertThat(files).hasSize(1);
-    List<String> lines = Files.readAllLines(files.getFirst()).stream().filter(line -> line.matches("(outcome|accepted),.*")).toList();
+    List<String> lines =
+        Files.readAllLines(files.getFirst()).stream()
+            .filter(line -> line.matches("(outcome|accepted),.*"))
+            .toList();
     assertThat(lines).hasSize(2);
     String lost = Files.write(directory.resolve("lost.csv"), lines).toString();
 
     west.runCommand("reconcile", "--operators-only").assertExitCode(0);
     http.postJson("/v1/withdrawals", WITHDRAWAL, 503);
-    west.runCommand("replay", lost, "--as-operator", "--ignore-columns=outcome,reason,sequence", "--output=" + directory.resolve("results.csv")).assertExitCode(0);
+    west.runCommand(
+            "replay",
+            lost,
+            "--as-operator",
+            "--exact-ids",
+            "--ignore-columns=outcome,reason,sequence",
+            "--output=" + directory.resolve("results.csv"))
+        .assertExitCode(0);
     west.runCommand("reconcile").assertExitCode(0);
 
-    assertThat(http.postJson("/v1/withdrawals", WITHDRAWAL, 200).get("duplicate").asBoolean()).isTrue();
+    assertThat(http.postJson("/v1/withdrawals", WITHDRAWAL, 200).get("duplicate").asBoolean())
+        .isTrue();
     assertThat(http.getAccountField(5, "balance")).isEqualTo("260.0000");
   }
 
   private void replaceOldPrimary() throws Exception {
     east.runCommand("up", "--host=127.0.0.1").assertExitCode(0);
     east.awaitStatus(status -> status.partitions().getFirst().site().role() == SiteRole.SUPERSEDED);
-    assertThat(east.runCommand("status").assertExitCode(1).output()).contains("the other site was promoted");
+    assertThat(east.runCommand("status").assertExitCode(1).output())
+        .contains("the other site was promoted");
     east.runCommand("down").assertExitCode(0);
 
     ClusterFixture replacement = createStandby(west, "east-2");
     west.runCommand("remove-standby").assertExitCode(0);
-    replacement.awaitStatus(status -> status.partitions().getFirst().site().role() == SiteRole.REMOVED);
+    replacement.awaitStatus(
+        status -> status.partitions().getFirst().site().role() == SiteRole.REMOVED);
     assertThat(http.postDeposit(5, "D-4", 1).get("outcome").asText()).isEqualTo("accepted");
   }
 
   private static String describeEvent(String line) throws IOException {
- JsonNode event = new ObjectMapper().readTree(line);
- return event.path("id").asText("").isEmpty() ? event.get("type").asText() : event.get("id").asText(); }
+    JsonNode event = new ObjectMapper().readTree(line);
+    return event.path("id").asText("").isEmpty()
+        ? event.get("type").asText()
+        : event.get("id").asText();
+  }
 
- private static String getPath(ClusterFixture site) throws IOException {
+  private static String getPath(ClusterFixture site) throws IOException {
     return site.openCluster().directory().path().toString();
   }
 }

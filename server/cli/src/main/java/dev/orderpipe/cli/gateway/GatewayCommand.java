@@ -91,7 +91,9 @@ public final class GatewayCommand implements Callable<Integer> {
         warmUp(frontEnds);
       }
       stopOnShutdown(server, completion);
-      server.setDataLossHandler(new LostDecisionWriter(directory.getDirectory().getLogDirectory(), access.principal())); String stopCause =
+      server.setDataLossHandler(
+          new LostDecisionWriter(directory.getDirectory().getLogDirectory(), access.principal()));
+      String stopCause =
           server.serveClients(access, settings, frontEnds, () -> reportReadiness(endpoints));
       if (stopCause != null) {
         throw CommandException.forFencedNode(stopCause);

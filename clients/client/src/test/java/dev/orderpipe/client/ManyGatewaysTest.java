@@ -2,6 +2,7 @@ package dev.orderpipe.client;
 
 import static dev.orderpipe.client.GatewayFixture.PROCESS_NAME;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.NodeId;
@@ -43,7 +44,7 @@ class ManyGatewaysTest {
 
   @Test
   void anIdleSessionProbesOnlyTheLeader() {
-    simulation.runFor(ofMillis(10_000));
+    simulation.runFor(ofSeconds(10));
     assertThat(partition.probeCount).isBetween(9, 10);
     assertThat(client.gateway.isAvailable()).isTrue();
   }

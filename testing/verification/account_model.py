@@ -1,4 +1,4 @@
-"""The business rules of docs/requests.md for one account."""
+"""The business rules of docs/trading.md for one credit account."""
 
 from generate import MAX_INT64
 from request_fields import Request
@@ -52,7 +52,7 @@ class AccountModel:
         value = order.quantity * order.price
         if order.id in self.open_orders:
             return "id_in_use"
-        if value > MAX_INT64:
+        if value > MAX_INT64 and control_reason != "kill_switch":
             return "overflow"
         if control_reason != "ok":
             return control_reason
@@ -89,7 +89,7 @@ class AccountModel:
         if order is None:
             return "late_fill"
         self._release_quantity(order, min(fill.quantity, order.quantity))
-        return "ok"
+        return "overfill" if fill.quantity > order.quantity else "ok"
 
     def _release_quantity(self, order: Request, quantity: int) -> None:
         self.exposure -= quantity * order.price

@@ -7,7 +7,7 @@ from interfaces.observations import Record
 from interfaces.settings import REQUEST_TYPES
 
 REASONS = (
-    "late_fill insufficient_funds overflow unknown_account unknown_order order_mismatch"
+    "late_fill overfill insufficient_funds overflow unknown_account unknown_order order_mismatch"
     " excess_settlement id_conflict id_in_use day_closed day_expired day_not_started kill_switch"
     " order_day_required possible_duplicate quantity_limit value_limit"
 ).split()

@@ -17,6 +17,7 @@ OPTIONAL_FIELDS = ("client", "symbol", "side")
 OUTCOMES = {
     "ok": "accepted",
     "late_fill": "accepted",
+    "overfill": "accepted",
     "day_expired": "unknown",
     "day_not_started": "unknown",
 }
@@ -88,8 +89,6 @@ class PartitionModel:
         self._previous_day = self.day
         self._kept_dates: set[int] = set()
         self._dropped_dates: set[int] = set()
-        # The dates of the orders that reached the risk stage, and cannot be known to have expired.
-        self._order_dates: set[int] = set()
         self._fill_targets: set[Key] = set()
         self._accounts: dict[int, AccountModel] = {}
         self._sequence = 0
@@ -133,7 +132,6 @@ class PartitionModel:
             self._drop_dates()
         elif row["outcome"] == "accepted" and row["type"] == "end_of_day":
             self.expiry_sequence = self._sequence
-            self._order_dates = {day for day in self._order_dates if day > self.day}
             for account in self._accounts.values():
                 account.expire_orders(self.day)
         elif row["outcome"] == "accepted" and row["type"] in ("kill_switch", "order_limit"):
@@ -206,7 +204,7 @@ class PartitionModel:
         original = self.originals.get(key)
         if fill.order_day or (original and original.request.trading_day == UNDATED):
             return False
-        return bool(self._order_dates & self._dropped_dates or self.list_dated_originals(key))
+        return bool(self._dropped_dates or self.list_dated_originals(key))
 
     def _open_date(self, day: int) -> None:
         if day != UNDATED and day not in self._kept_dates:
@@ -226,16 +224,15 @@ class PartitionModel:
         account = self.get_account(request.account)
         control_reason = self.controls.check_order(request, row.get("gateway", 0))
         reason = account.apply_request(request, control_reason)
-        if request.type == "order":
-            self._order_dates.add(request.trading_day)
-        elif request.type == "fill" and OUTCOMES.get(reason) == "accepted":
+        if request.type == "fill" and OUTCOMES.get(reason) == "accepted":
             target = Key(request.order_day, request.account, request.order_id)
             self._fill_targets.add(target)
             order = self.originals.get(target)
             if order and order.request.trading_day == request.order_day:
                 order.filled_quantity += request.quantity
                 order.filled_value += request.quantity * request.price
-                order.is_filled |= reason == "ok" and request.order_id not in account.open_orders
+                is_open = request.order_id in account.open_orders
+                order.is_filled |= reason != "late_fill" and not is_open
         return reason
 
     def _create_answer(self, reason: str, request: Request) -> Answer:

@@ -1,5 +1,6 @@
 package dev.orderpipe.cli.traffic;
 
+import dev.orderpipe.workload.generator.Phase;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.client.SessionRefusedException;
 import dev.orderpipe.monitor.LongCycleReport;
@@ -64,6 +65,9 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Sender threads. The default depends on rate, gateways and cores.")
   private @Nullable Integer threadCount;
 
+  @Option(names = "--end-of-day-at", paramLabel = "S", description = "Expire the open orders after so many measured seconds.")
+  private @Nullable Integer endOfDaySecond;
+
   @Option(
       names = "--long-cycles",
       description = "Also list the delays of the nodes and the generator, with their causes.")
@@ -82,6 +86,10 @@ public final class BenchCommand implements Callable<Integer> {
           "--traffic brokerage cannot be shared, because its checker must see every reference"
               + " price");
     }
+    int seconds = plan.phases().stream().mapToInt(Phase::seconds).sum();
+    if (endOfDaySecond != null && (endOfDaySecond < 0 || endOfDaySecond >= seconds)) {
+      throw CommandException.forBadInput("--end-of-day-at must be from 0 to " + (seconds - 1) + ", but is " + endOfDaySecond);
+    }
     options.checkSeriesWritable();
     PrintWriter output = spec.commandLine().getOut();
     output.printf(
@@ -99,6 +107,9 @@ public final class BenchCommand implements Callable<Integer> {
     try {
       LoadRun run = new LoadRun(directory.getDirectory(), plan, scope, progress);
       run.setTakeOver(takeOver.isSet());
+      if (endOfDaySecond != null) {
+ run.setEndOfDaySecond(endOfDaySecond);
+}
       LoadResult result =
           shareOptions == null
               ? run.execute()

@@ -1,5 +1,7 @@
 package dev.orderpipe.workload.load;
 
+import java.util.stream.IntStream;
+import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.Gateway;
 import dev.orderpipe.client.GatewayClient;
@@ -43,7 +45,6 @@ public final class LoadRun {
   /** How long after a request's timeout the run still tries to learn its decision. */
   private static final Duration RESOLUTION_TIMEOUT = Duration.ofSeconds(30);
 
-  private static final int MAX_PENDING_COMMANDS = 256;
 
   private final ClusterDirectory directory;
   private final LoadPlan plan;
@@ -58,6 +59,7 @@ public final class LoadRun {
   private final List<LoadSender> senders = new CopyOnWriteArrayList<>();
   private @Nullable Instant commonStartTime;
   private Instant measurementStartTime = Instant.EPOCH;
+  private @Nullable Duration endOfDayOffset;
   private boolean takeOver;
   private long observationCount;
 
@@ -79,6 +81,11 @@ public final class LoadRun {
     stallLimit = plan.timeout().plus(RESOLUTION_TIMEOUT);
   }
 
+  /** Makes the run expire the open orders after {@code seconds} of the measurement, as the operator. */
+  public void setEndOfDaySecond(int seconds) {
+    endOfDayOffset = Duration.ofSeconds(seconds);
+  }
+
   /** Sets whether the run fences running processes that hold its gateway IDs. */
   public void setTakeOver(boolean takeOver) {
     this.takeOver = takeOver;
@@ -95,18 +102,21 @@ public final class LoadRun {
     CalendarObserver calendars = new CalendarObserver(config.getPartitionCount());
     CheckedLoad load =
         new CheckedLoad(state, config, latencies, calendars.getControlLogs(), DecisionLookup.NONE);
-    try (ExecutorService modelThread =
-        Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("model").factory())) {
+    try (ExecutorService modelThread = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("model").factory());
+ RunOperator operator = new RunOperator(directory, config, plan.timeout(), state)) {
       load.useExecutor(modelThread);
-      checkPreconditions(load);
+      checkPreconditions(load, operator);
       connectGateways();
-      sendCommands(config, BrokerageSetup::forEachControl);
+      operator.setUpBrokerage();
       runSteps(load.createSetup(loops.getFirst().getGateways()), calendars);
-      sendCommands(config, (setup, sink) -> setup.forEachRunControl(true, sink));
-      sendAndCheck(load, calendars);
+      operator.setRunControls(true);
+      if (endOfDayOffset != null) {
+ operator.connect();
+}
+      sendAndCheck(load, calendars, operator);
       runSteps(load.createAudit(loops.getFirst().getGateways()), calendars);
       pollCalendarsUntil(load::tryFinishAudit, calendars);
-      sendCommands(config, (setup, sink) -> setup.forEachRunControl(false, sink));
+      operator.setRunControls(false);
       return load.finishRun();
     } finally {
       loops.forEach(GatewayLoop::close);
@@ -150,7 +160,7 @@ public final class LoadRun {
   }
 
   /** Fails for what would otherwise end the run after it has fenced a gateway. */
-  private void checkPreconditions(CheckedLoad load) throws IOException {
+  private void checkPreconditions(CheckedLoad load, RunOperator operator) throws IOException {
     if (commonStartTime != null) {
       toMonotonicNs(commonStartTime);
     }
@@ -160,43 +170,9 @@ public final class LoadRun {
     // Without the operator key, only a gateway's session can query the seed.
     if (takeOver
         && Files.isReadable(directory.getKeyFiles().getClientKeyFile(Principals.OPERATOR))) {
-      try (GatewayClient client = connectOperator()) {
-        load.checkSeedIsUnused(client.submit(load.createSeedQuery()).join());
-      }
+      load.checkSeedIsUnused(operator.connect().submit(load.createSeedQuery()).join());
+      operator.close();
     }
-  }
-
-  /** Sends some of the operator commands that a brokerage needs. Other traffic has none. */
-  private void sendCommands(
-      ClusterConfig config, BiConsumer<BrokerageSetup, Consumer<Request>> commands)
-      throws IOException {
-    Brokerage brokerage = state.workload().getBrokerage();
-    if (brokerage == null) {
-      return;
-    }
-    RequestFactory factory = new RequestFactory(state.workload(), state.days());
-    List<CompletableFuture<Result>> results = new ArrayList<>();
-    try (GatewayClient client = connectOperator()) {
-      commands.accept(
-          new BrokerageSetup(brokerage, factory, config.getPartitionCount()),
-          command -> {
-            if (results.size() >= MAX_PENDING_COMMANDS) {
-              results.get(results.size() - MAX_PENDING_COMMANDS).join();
-            }
-            results.add(client.submit(command));
-          });
-      for (CompletableFuture<Result> result : results) {
-        if (result.join().getReason() != Reason.OK) {
-          throw new IOException("a control of the brokerage got " + result.join());
-        }
-      }
-    }
-  }
-
-  private GatewayClient connectOperator() throws IOException {
-    return GatewayClient.connect(
-        ClusterAccess.readOperator(directory.path()),
-        GatewaySettings.DEFAULT.withRequestTimeout(plan.timeout()));
   }
 
   private void connectGateways() throws IOException {
@@ -213,9 +189,10 @@ public final class LoadRun {
     }
   }
 
-  private void sendAndCheck(CheckedLoad load, CalendarObserver calendars) throws IOException {
+  private void sendAndCheck(CheckedLoad load, CalendarObserver calendars, RunOperator operator) throws IOException {
     long measurementStartNs = startSenders() + TimeUnit.SECONDS.toNanos(plan.warmUpSeconds());
     measurementStartTime = Instant.now().plusNanos(measurementStartNs - clock.getMonotonicNs());
+    long endOfDayNs = endOfDayOffset == null ? Long.MAX_VALUE : measurementStartNs + endOfDayOffset.toNanos();
     ProgressMonitor progress = new ProgressMonitor(stallLimit, listener);
     long answeredCount = 0;
     while (!load.hasCollectedAllAnswers()) {
@@ -223,6 +200,10 @@ public final class LoadRun {
       if (clock.getMonotonicNs() >= measurementStartNs) {
         measurementStartNs = Long.MAX_VALUE;
         listener.onMeasurementStart();
+      }
+      if (clock.getMonotonicNs() >= endOfDayNs) {
+        endOfDayNs = Long.MAX_VALUE;
+        operator.submitEndOfDay();
       }
       int count = load.checkAnswers(loops.getFirst().getGateways());
       answeredCount += count;
@@ -235,6 +216,7 @@ public final class LoadRun {
       }
     }
     loops.forEach(GatewayLoop::awaitBackgroundRun);
+    operator.awaitCommands();
     pollCalendarsUntil(
         () -> {
           load.checkAnswers(loops.getFirst().getGateways());

@@ -72,6 +72,12 @@ public final class BrokerModel {
         : null;
   }
 
+  /** Returns the open order that {@code request} names, if it matches. */
+  public @Nullable ModelOrder findNamedOrder(RequestValues request) {
+    ModelOrder order = orders.findNamedOrder(request);
+    return order != null && order.matchesInstrument(request) ? order : null;
+  }
+
   /**
    * Returns the correct reason.
    *

@@ -27,12 +27,12 @@ import org.jspecify.annotations.Nullable;
 final class CommandModel {
   private static final int VERSION = KillSwitchDecoder.SCHEMA_VERSION;
 
-  private final TradingChecker trading;
+  private final TableBounds tables;
   private final BrokerModel model;
   private final ModelControls controls;
 
   CommandModel(TradingChecker trading) {
-    this.trading = trading;
+    tables = trading.getTables();
     model = trading.getModel();
     controls = model.getControls();
   }
@@ -47,6 +47,9 @@ final class CommandModel {
     Buffer body = new Buffer(record.getBodyLength());
     body.putBytes(0, record.getBuffer(), record.getBodyOffset(), record.getBodyLength());
     return reason -> {
+ if (tables.mayBeFull(reason)) {
+ return;
+}
       Reason expected = applyCommand(type, body, timeMicros);
       if (expected != null && reason != expected) {
         throw new CheckFailure(
@@ -102,14 +105,16 @@ final class CommandModel {
       case CONFIGURE -> {
         ConfigureDecoder configure = new ConfigureDecoder().wrap(body, 0, length, VERSION);
         model.addNumberedAccounts(configure.accountCount());
-        trading.setMaxOpenOrders(configure.maxOpenOrders());
+        tables.maxOpenOrders = configure.maxOpenOrders();
       }
       case RESIZE ->
           model.addNumberedAccounts(
               new ResizeDecoder().wrap(body, 0, length, VERSION).accountCount());
-      case OPEN_ORDER_LIMIT ->
-          trading.setMaxOpenOrders(
-              new OpenOrderLimitDecoder().wrap(body, 0, length, VERSION).maxOpenOrders());
+      case OPEN_ORDER_LIMIT -> {
+        OpenOrderLimitDecoder limits = new OpenOrderLimitDecoder().wrap(body, 0, length, VERSION);
+        tables.maxOpenOrders = limits.maxOpenOrders();
+        tables.maxAccountRows = limits.maxAccountRows();
+      }
       default -> {}
     }
   }

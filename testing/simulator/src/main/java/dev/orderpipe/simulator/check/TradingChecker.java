@@ -45,7 +45,7 @@ public final class TradingChecker {
   private final Map<Id, Long> keysById = new HashMap<>();
   private final List<String> textsByKey = new ArrayList<>();
   private final SortedMap<String, Long> decisionCounts = new TreeMap<>();
-  private long maxOpenOrders;
+  private final TableBounds tables = new TableBounds();
 
   public BrokerModel getModel() {
     return model;
@@ -70,9 +70,9 @@ public final class TradingChecker {
         .toList();
   }
 
-  void setMaxOpenOrders(long limit) {
-    maxOpenOrders = limit;
-  }
+  TableBounds getTables() {
+ return tables;
+}
 
   /** Returns the order with that name, of any date if {@code day} is 0. */
   @Nullable ModelOrder findOrder(long account, String id, int day) {
@@ -92,11 +92,14 @@ public final class TradingChecker {
       decisionCounts.merge("unchecked_" + reason, 1L, Long::sum);
       return;
     }
-    boolean isFull =
-        request.type() == RecordType.ORDER && model.getOpenOrderCount() >= maxOpenOrders;
-    Reason expected =
-        model.applyRequest(
-            toValues(request, origin), account, isFull ? Reason.TOO_MANY_OPEN_ORDERS : Reason.OK);
+    copyValues(request, origin);
+    tables.observeRequest(values);
+    Reason tableState = tables.mayBeFull(reason) && !isCoveredFill(request) ? reason : Reason.OK;
+    if (request.type() == RecordType.ORDER && tableState == Reason.OK && model.getOpenOrderCount() >= tables.maxOpenOrders) {
+      tableState = Reason.TOO_MANY_OPEN_ORDERS;
+    }
+    boolean isOrder = request.type() == RecordType.ORDER || request.type() == RecordType.REPLACE;
+    Reason expected = isOrder || tableState == Reason.OK ? model.applyRequest(values, account, tableState) : tableState;
     LOG.debug("{} got {}", request, reason);
     if (reason != expected) {
       throw new CheckFailure(
@@ -139,7 +142,13 @@ public final class TradingChecker {
         .anyMatch(operand -> operand.compareTo(MIN_EXTREME_OPERAND) >= 0);
   }
 
-  private RequestValues toValues(LoggedRequest request, Origin origin) {
+  /** An order has reserved every row that a fill within its open quantity needs. */
+  private boolean isCoveredFill(LoggedRequest request) {
+    ModelOrder order = model.findNamedOrder(values);
+    return request.type() == RecordType.FILL && order != null && Quantities.compare(request.quantity(), order.getState().openQuantity()) <= 0;
+  }
+
+  private void copyValues(LoggedRequest request, Origin origin) {
     values.reset(request.type(), request.account());
     values.key = assignKey(request.account(), request.id());
     values.orderKey = assignKey(request.account(), request.orderId());
@@ -154,7 +163,6 @@ public final class TradingChecker {
     values.gatewayId = origin.sessionId;
     values.sequence = request.sequence();
     values.timeMicros = origin.timeMicros;
-    return values;
   }
 
   private long assignKey(long account, String id) {

@@ -1,5 +1,11 @@
 package dev.orderpipe.simulator.trading;
 
+import dev.orderpipe.protocol.AccountIds;
+import dev.orderpipe.protocol.record.AccountType;
+import java.math.BigDecimal;
+import dev.orderpipe.protocol.record.OpenOrderLimitEncoder;
+import dev.orderpipe.simulator.check.TableBounds;
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.protocol.Limits;
@@ -45,6 +51,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DifferentialRun implements Agent {
   private static final int RECORD_COUNT = 5000;
+  private static final int FILLER_BATCH_SIZE = 200;
   private static final int FIRST_EPOCH_DAY = 20_000;
   private static final int GATEWAY_COUNT = 3;
   private static final long ACCOUNT_COUNT = 3;
@@ -97,7 +104,11 @@ public final class DifferentialRun implements Agent {
       beginBatch();
       appendConfiguration();
       applyBatch();
-      while (appliers.getFirst().getSequence() < RECORD_COUNT) {
+      if (random.nextInt(16) == 0) {
+        fillTables();
+      }
+      long endSequence = appliers.getFirst().getSequence() + RECORD_COUNT;
+      while (appliers.getFirst().getSequence() < endSequence) {
         beginBatch();
         if (random.nextInt(100) == 0) {
           appendDayEvent();
@@ -139,12 +150,13 @@ public final class DifferentialRun implements Agent {
   }
 
   private void appendConfiguration() {
+ int maxOpenOrders = Draws.drawLogUniform(random, 20, 1000);
     batch.beginRun(Sessions.SEQUENCER, 0, 0);
     new ConfigureEncoder()
         .wrap(batch.getBuffer(), batch.getBodyOffset())
         .partitionCount(1)
         .accountCount(ACCOUNT_COUNT)
-        .maxOpenOrders(Draws.drawLogUniform(random, 20, 1000))
+        .maxOpenOrders(maxOpenOrders)
         .hashKeyHigh(random.nextLong());
     batch.endRecord(RecordType.CONFIGURE);
     for (int sessionId : List.of(1, 2, GATEWAY_COUNT, Sessions.FIRST_OPERATOR)) {
@@ -153,11 +165,35 @@ public final class DifferentialRun implements Agent {
           .sessionId(sessionId);
       batch.endRecord(RecordType.SESSION_OPENED);
     }
+    new OpenOrderLimitEncoder().wrap(batch.getBuffer(), batch.getBodyOffset()).maxOpenOrders(maxOpenOrders).maxAccountRows(Draws.drawLogUniform(random, 4, 1000));
+    batch.endRecord(RecordType.OPEN_ORDER_LIMIT);
     new UndatedIdLimitEncoder()
         .wrap(batch.getBuffer(), batch.getBodyOffset())
         .maxUndatedIds(RECORD_COUNT / 2);
     batch.endRecord(RecordType.UNDATED_ID_LIMIT);
     appendDayChange();
+  }
+
+  /** Leaves a few rows of the smallest tables of positions and, with many symbols, of instruments. */
+  private void fillTables() throws IOException {
+    int accountCount = random.nextBoolean() ? 1 : 2;
+    Request request = new Request();
+    int tradingDay = TradingDays.fromEpochDay(epochDay);
+    int rowCount = TableBounds.MIN_ROW_COUNT - random.nextInt(20);
+    for (int row = -accountCount; row < rowCount; ) {
+      beginBatch();
+      for (int end = Math.min(rowCount, row + FILLER_BATCH_SIZE); row < end; row++) {
+        long account = AccountIds.parse("FILLER-" + Math.floorMod(row, accountCount));
+        if (row < 0) {
+          request.setOpenAccount(account, "opening", AccountType.CASH);
+        } else {
+          request.setPosition(account, "row-" + row, "F" + row / accountCount, null, BigDecimal.ONE);
+        }
+        beginRun(/* sessionId= */ 1);
+        request.setTradingDay(tradingDay).appendTo(batch);
+      }
+      applyBatch();
+    }
   }
 
   private void appendDayEvent() {

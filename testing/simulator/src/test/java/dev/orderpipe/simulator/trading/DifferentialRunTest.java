@@ -31,9 +31,6 @@ class DifferentialRunTest {
             Reason.MALFORMED,
             Reason.NOT_PERMITTED,
             Reason.GATEWAY_REJECTED,
-            Reason.POSSIBLE_DUPLICATE,
-            Reason.TOO_MANY_ACCOUNTS,
-            Reason.TOO_MANY_POSITIONS,
-            Reason.TOO_MANY_INSTRUMENTS);
+            Reason.POSSIBLE_DUPLICATE);
   }
 }

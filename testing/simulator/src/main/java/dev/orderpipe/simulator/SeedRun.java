@@ -24,11 +24,17 @@ final class SeedRun {
   private static final long DELAY_BUCKET_MS = 100;
   private static final long LAST_DELAY_BUCKET_MS = 1000;
 
+  private final long seed;
   private final Simulation simulation;
 
   SeedRun(long seed) {
+ this.seed = seed;
     simulation = new Simulation(seed);
   }
+
+  long getSeed() {
+ return seed;
+}
 
   Simulation getSimulation() {
     return simulation;

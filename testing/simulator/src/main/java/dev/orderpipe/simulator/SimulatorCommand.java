@@ -88,7 +88,7 @@ public final class SimulatorCommand implements Callable<Integer> {
 
   private Map<String, Long> executeRun(SeedRun run) throws IOException {
     if (runsStagesOnly) {
-      return new DifferentialRun(run.getSimulation()).execute();
+      return new DifferentialRun(run.getSimulation(), run.getSeed()).execute();
     }
     if (scenario != null) {
       return run.execute(scenario.createScenario(run.getSimulation().createRandom()));

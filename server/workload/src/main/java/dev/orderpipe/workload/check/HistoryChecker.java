@@ -59,7 +59,7 @@ public final class HistoryChecker {
    */
   private final LongArrayQueue observations = new LongArrayQueue(-1);
 
-  private boolean usesExecutor;
+  private boolean usesExecutors;
   private boolean usesModel = true;
   private long collectedCount;
   private long nextNumber;
@@ -103,11 +103,11 @@ public final class HistoryChecker {
     return model.getRules(partition);
   }
 
-  /** Makes the single thread of {@code executor} run the model, beside the other checks. */
-  public void useExecutor(Executor executor) {
-    usesExecutor = true;
-    model.useExecutor(executor);
-  }
+  /** Moves the requests' values and the model to two executors, each with a single thread. */
+ public void useExecutors(Executor forValues, Executor forModel) {
+ usesExecutors = true;
+ model.useExecutors(forValues, forModel);
+}
 
   /** For a caller that changes controls during the run, and checks every decision in the log. */
   public void disableModel() {
@@ -160,11 +160,12 @@ public final class HistoryChecker {
       long answerCount = observations.removeLong();
       lastReservedCount = observations.removeLong();
       for (; nextNumber < answerCount; nextNumber++) {
-        loadRequest(nextNumber);
+        request.moveTo(nextNumber);
+ history.readAnswer(nextNumber, answer);
         checkAnswer();
       }
     }
-    if (!usesExecutor || history.isComplete()) {
+    if (!usesExecutors || history.isComplete()) {
       model.awaitDecisions();
     }
   }
@@ -268,21 +269,16 @@ public final class HistoryChecker {
   }
 
   private void checkSortedDecision(long number) {
-    loadRequest(number);
+    history.readAnswer(number, answer);
     if (!answer.isRecorded()) {
-      retries.checkUnrecordedRejection(request, answer);
+      retries.checkUnrecordedRejection(request.moveTo(number), answer);
     }
     if (answer.getReason() != Reason.ID_CONFLICT && usesModel) {
-      model.checkDecision(request, answer);
+      model.checkDecision(number, answer);
     }
   }
 
   private int getPartition() {
-    return Partitions.getPartition(request.getAccount(), sorters.length);
-  }
-
-  private void loadRequest(long number) {
-    request.moveTo(number);
-    history.readAnswer(number, answer);
+    return sorters.length == 1 ? 0 : Partitions.getPartition(request.getAccount(), sorters.length);
   }
 }

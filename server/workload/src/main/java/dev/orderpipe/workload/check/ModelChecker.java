@@ -28,7 +28,7 @@ final class ModelChecker {
   private final BitSet fundedAccounts = new BitSet();
   private final ModelAccount[] accounts;
   private final PartitionModel[] partitions;
-  private final DecisionQueue decisions;
+  private final CheckPipeline decisions;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching loads.
   private long prefetchSink;
@@ -37,7 +37,7 @@ final class ModelChecker {
     accountRange = workload.getAccounts();
     accounts = new ModelAccount[accountRange.getCount()];
     this.workload = workload;
-    decisions = new DecisionQueue(days, this::checkDecisions);
+    decisions = new CheckPipeline(workload, days, this::checkDecisions);
     partitions = new PartitionModel[rules.partitionCount()];
     boolean seesAllAccounts =
         accountRange.getCount() >= rules.accountCount() && !workload.getTraffic().isBrokerage();
@@ -69,14 +69,13 @@ final class ModelChecker {
     return partitions[partition].getLimits();
   }
 
-  /** Makes the single thread of {@code executor} apply the decisions. */
-  void useExecutor(Executor executor) {
-    decisions.setExecutor(executor);
-  }
+  void useExecutors(Executor forValues, Executor forModel) {
+ decisions.setExecutors(forValues, forModel);
+}
 
   /** A wrong decision throws from this or a later call, at the latest {@link #awaitDecisions}. */
-  void checkDecision(GeneratedRequest request, Answer answer) {
-    decisions.addDecision(request, answer);
+  void checkDecision(long number, Answer answer) {
+    decisions.addDecision(number, answer);
   }
 
   void awaitDecisions() {
@@ -112,7 +111,7 @@ final class ModelChecker {
     return Arrays.stream(partitions).mapToLong(PartitionModel::getUncheckedCount).sum();
   }
 
-  private void checkDecisions(DecisionQueue.Decision[] batch, int count) {
+  private void checkDecisions(CheckPipeline.Decision[] batch, int count) {
     for (int start = 0; start < count; start += PREFETCH_BATCH_SIZE) {
       int end = Math.min(count, start + PREFETCH_BATCH_SIZE);
       // Loads the accounts into the cache together, so that their misses overlap.
@@ -127,7 +126,7 @@ final class ModelChecker {
     }
   }
 
-  private void checkDecision(DecisionQueue.Decision decision) {
+  private void checkDecision(CheckPipeline.Decision decision) {
     int accountNumber = decision.accountNumber;
     Reason expected =
         getPartition(decision.values.account)

@@ -34,8 +34,8 @@ public final class Brokerage {
       long basePrice) {}
 
   public static final int COLLAR_BASIS_POINTS = 500;
-  public static final int MAX_ORDER_QUANTITY = 1_000_000;
-  public static final long MAX_ORDER_VALUE = 100_000_000 * Money.UNIT;
+  public static final int MAX_ORDER_QUANTITY = 2_000_000_000;
+  public static final long MAX_ORDER_VALUE = 200_000_000_000L * Money.UNIT;
   public static final List<String> CLIENTS =
       IntStream.range(0, 16).mapToObj(index -> "desk-" + index).toList();
 
@@ -57,7 +57,6 @@ public final class Brokerage {
   private static final int GROUP_COUNT = 1000;
   private static final int MAX_QUANTITY = 200;
   private static final long CENT = Money.UNIT / 100;
-  private static final long MEAN_ORDER_VALUE = 10_000 * Money.UNIT;
   private static final int MIN_PORTFOLIO_SIZE = 4;
   private static final int MAX_PORTFOLIO_SIZE = 2000;
   private static final SeededHash PORTFOLIOS = new SeededHash(1);
@@ -176,7 +175,13 @@ public final class Brokerage {
   }
 
   public long getInitialCash(int number) {
-    return (long) ((2 * getMeanOrderCount(number) + 100) * MEAN_ORDER_VALUE);
+    double meanPrice =
+        IntStream.range(0, getPortfolioSize(number))
+            .mapToObj(index -> getHolding(number, index))
+            .mapToLong(instrument -> instrument.basePrice * instrument.multiplier)
+            .average()
+            .orElseThrow();
+    return (long) ((getMeanOrderCount(number) + 10) * meanPrice * MAX_QUANTITY);
   }
 
   RecordType selectType(long key, RecordType slotType) {

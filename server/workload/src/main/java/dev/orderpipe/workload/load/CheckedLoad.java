@@ -75,9 +75,9 @@ final class CheckedLoad {
     finalStates = checker.createFinalAudit();
   }
 
-  void useExecutor(Executor executor) {
-    checker.useExecutor(executor);
-  }
+  void useExecutors(Executor forValues, Executor forModel) {
+ checker.useExecutors(forValues, forModel);
+}
 
   void disableModel() {
     checker.disableModel();

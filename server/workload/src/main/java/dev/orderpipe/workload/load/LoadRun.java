@@ -102,9 +102,10 @@ public final class LoadRun {
     CalendarObserver calendars = new CalendarObserver(config.getPartitionCount());
     CheckedLoad load =
         new CheckedLoad(state, config, latencies, calendars.getControlLogs(), DecisionLookup.NONE);
-    try (ExecutorService modelThread = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("model").factory());
+    try (ExecutorService valueThread = createThread("values");
+ ExecutorService modelThread = createThread("model");
  RunOperator operator = new RunOperator(directory, config, plan.timeout(), state)) {
-      load.useExecutor(modelThread);
+      load.useExecutors(valueThread, modelThread);
       checkPreconditions(load, operator);
       connectGateways();
       operator.setUpBrokerage();
@@ -173,6 +174,10 @@ public final class LoadRun {
       load.checkSeedIsUnused(operator.connect().submit(load.createSeedQuery()).join());
       operator.close();
     }
+  }
+
+  private static ExecutorService createThread(String name) {
+    return Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name(name).factory());
   }
 
   private void connectGateways() throws IOException {

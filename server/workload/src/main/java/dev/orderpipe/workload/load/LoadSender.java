@@ -33,9 +33,13 @@ final class LoadSender implements RequestSource {
 
   private static final int MAX_RESUBMISSIONS_PER_INTERVAL = 1024;
 
+  /** A sender that is behind must fill its datagrams, or their cost keeps it behind. */
+  private static final int BACKLOG_REQUESTS_PER_GATEWAY = 48;
+
   private final LoadState state;
   private final GatewayGroup gateways;
   private final SenderRouting.Cursor routing;
+  private final int maxNumbersPerCall;
   private final long startNs;
   private final GeneratedRequest generated;
   private final RequestFactory factory;
@@ -59,6 +63,7 @@ final class LoadSender implements RequestSource {
 
   LoadSender(LoadState state, GatewayGroup gateways, SenderRouting.Cursor routing, long startNs) {
     this.routing = routing;
+ maxNumbersPerCall = routing.getSenderCount() * Math.max(MAX_REQUESTS_PER_CALL, BACKLOG_REQUESTS_PER_GATEWAY * gateways.getAll().size());
     this.state = state;
     this.gateways = gateways;
     this.startNs = startNs;
@@ -85,7 +90,7 @@ final class LoadSender implements RequestSource {
       return false;
     }
     long dueCount = state.schedule().countDueRequests(nowNs - startNs);
-    long limit = nextNumber + (long) MAX_REQUESTS_PER_CALL * routing.getSenderCount();
+    long limit = nextNumber + maxNumbersPerCall;
     nextNumber = Math.max(nextNumber, state.history().reserveNumbers(Math.min(dueCount, limit)));
     for (long number = routing.pollNumber(nextNumber);
         number >= 0;

@@ -108,6 +108,10 @@ public final class ModelControls {
     return getSymbol(symbol).referencePrice;
   }
 
+  public int getMultiplier(String symbol) {
+    return getSymbol(symbol).multiplier;
+  }
+
   ModelSymbol getSymbol(String name) {
     ModelSymbol symbol = symbols.get(name);
     if (symbol == null) {

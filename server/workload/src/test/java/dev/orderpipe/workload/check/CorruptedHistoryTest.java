@@ -184,7 +184,7 @@ class CorruptedHistoryTest {
     model.getLimits(0).observeOpenOrderLimit(300_000);
 
     model.checkDecision(
-        order, new Answer().setResult(Reason.TOO_MANY_OPEN_ORDERS, 3, false, false));
+        number, new Answer().setResult(Reason.TOO_MANY_OPEN_ORDERS, 3, false, false));
 
     assertThat(model.getUncheckedCount()).isOne();
   }

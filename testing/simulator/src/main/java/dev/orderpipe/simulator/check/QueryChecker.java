@@ -1,5 +1,6 @@
 package dev.orderpipe.simulator.check;
 
+import dev.orderpipe.protocol.record.CancelDecisions;
 import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.OrderStatus;
@@ -116,7 +117,7 @@ public final class QueryChecker {
     if (answer != null) {
       OrderStateDecoder state =
           new OrderStateDecoder().wrap(answer, 0, OrderStateDecoder.BLOCK_LENGTH, VERSION);
-      actual = OrderStatus.fromCode(state.status()).isOpen() ? formatOrder(state) : null;
+      actual = OrderStatus.fromCode(state.status()).isOpen() ? formatOrder(state, trading.getModel().getAccount(query.account())) : null;
     }
     // A flagged query searches another date.
     if (!query.isPossibleResend()) {
@@ -151,7 +152,7 @@ public final class QueryChecker {
     } else if (listing != null && listing.nextCursor == cursor) {
       missingEntries.addAll(listing.missingEntries);
     }
-    for (String entry : hasOrders ? formatOrders(body) : formatPositions(body)) {
+    for (String entry : hasOrders ? formatOrders(body, account) : formatPositions(body)) {
       if (!expectedEntries.contains(entry)) {
         expectEqual(subject, entry, "one of " + expectedEntries);
       }
@@ -170,18 +171,23 @@ public final class QueryChecker {
     return entry.substring(0, entry.indexOf(','));
   }
 
-  private static List<String> formatOrders(Buffer page) {
+  private List<String> formatOrders(Buffer page, ModelAccount account) {
     List<String> entries = new ArrayList<>();
     OrderStateDecoder state = new OrderStateDecoder();
     for (int offset = OrderPageDecoder.BLOCK_LENGTH;
         offset < page.capacity();
         offset = state.limit()) {
-      entries.add(formatOrder(state.wrap(page, offset, OrderStateDecoder.BLOCK_LENGTH, VERSION)));
+      entries.add(formatOrder(state.wrap(page, offset, OrderStateDecoder.BLOCK_LENGTH, VERSION), account));
     }
     return entries;
   }
 
-  private static String formatOrder(OrderStateDecoder state) {
+  private String formatOrder(OrderStateDecoder state, ModelAccount account) {
+    long filledQuantity = state.filledQuantity();
+    if (filledQuantity == CancelDecisions.NOT_STORED && trading.mayLackTotals(state.sequence())) {
+      filledQuantity = account.listOpenOrders().stream().map(ModelOrder::getState).filter(order -> order.sequence() == state.sequence())
+          .mapToLong(ModelOrder.State::filledQuantity).sum();
+    }
     return new ModelOrder.State(
             state.sequence(),
             state.orderDay(),
@@ -190,7 +196,7 @@ public final class QueryChecker {
             state.side(),
             RequestVariants.isMarket(state.variant()) ? 0 : state.price(),
             state.openQuantity(),
-            state.filledQuantity(),
+            filledQuantity,
             state.pendingOpenQuantity(),
             state.pendingPrice())
         .toString();

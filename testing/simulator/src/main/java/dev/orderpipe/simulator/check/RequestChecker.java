@@ -147,7 +147,12 @@ public final class RequestChecker {
     Consumer<Reason> check =
         Objects.requireNonNullElseGet(
             queries.createCheck(record), () -> commands.createCheck(record));
-    return reply -> check.accept(reply.reason());
+    return reply -> {
+      if (reply.reason() != Reason.OK) {
+        reasonCounts.merge(reply.reason(), 1L, Long::sum);
+      }
+      check.accept(reply.reason());
+    };
   }
 
   private void checkRequest(LoggedRequest request, TradingChecker.Origin origin, Reply reply) {

@@ -1,5 +1,7 @@
 package dev.orderpipe.simulator.check;
 
+import dev.orderpipe.protocol.record.Side;
+import java.util.stream.DoubleStream;
 import dev.orderpipe.protocol.Prices;
 import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.Reason;
@@ -37,14 +39,15 @@ public final class TradingChecker {
 
   private static final Logger LOG = LoggerFactory.getLogger(TradingChecker.class);
 
-  /** In millionths, and times the largest multiplier, this nearly fills 64 bits. */
-  private static final BigDecimal MIN_EXTREME_OPERAND = BigDecimal.valueOf(9_000_000);
+  /** In millionths, and at the edge of the widest collar, this nearly fills 64 bits. */
+  private static final double MIN_EXTREME_OPERAND = 2e12;
 
   private final BrokerModel model = new BrokerModel();
   private final RequestValues values = new RequestValues();
   private final Map<Id, Long> keysById = new HashMap<>();
   private final List<String> textsByKey = new ArrayList<>();
   private final SortedMap<String, Long> decisionCounts = new TreeMap<>();
+  private final Map<Long, Double> filledValuesBySequence = new HashMap<>();
   private final TableBounds tables = new TableBounds();
 
   public BrokerModel getModel() {
@@ -94,6 +97,7 @@ public final class TradingChecker {
     }
     copyValues(request, origin);
     tables.observeRequest(values);
+    observeFilledValue(request);
     Reason tableState = tables.mayBeFull(reason) && !isCoveredFill(request) ? reason : Reason.OK;
     if (request.type() == RecordType.ORDER && tableState == Reason.OK && model.getOpenOrderCount() >= tables.maxOpenOrders) {
       tableState = Reason.TOO_MANY_OPEN_ORDERS;
@@ -133,13 +137,30 @@ public final class TradingChecker {
     }
     ModelOrder order = findOrder(request.account(), request.orderId(), 0);
     String symbol = order == null ? request.symbol() : order.getState().symbol();
-    return Stream.of(
-            Quantities.toDecimal(request.quantity()),
-            Prices.toDecimal(request.priceOrAmount()),
-            Prices.toDecimal(model.getControls().getReferencePrice(symbol)),
-            Quantities.toDecimal(order == null ? 0 : order.getState().openQuantity()),
-            Prices.toDecimal(account.filledExposure()))
-        .anyMatch(operand -> operand.compareTo(MIN_EXTREME_OPERAND) >= 0);
+    int multiplier = model.getControls().getMultiplier(symbol);
+    boolean mayCover = request.side() == Side.BUY || request.type() == RecordType.REPLACE;
+    return DoubleStream.of(
+            Quantities.toDecimal(request.quantity()).doubleValue(),
+            Quantities.toDecimal(order == null ? 0 : order.getState().openQuantity()).doubleValue(),
+            Quantities.toDecimal(order == null ? 0 : order.getState().filledQuantity()).doubleValue(),
+            Prices.toDecimal(request.priceOrAmount()).doubleValue() * multiplier,
+            Prices.toDecimal(model.getControls().getReferencePrice(symbol)).doubleValue() * multiplier,
+            // The credit of the smallest short position.
+            mayCover ? Prices.toDecimal(account.filledExposure()).doubleValue() * 1e6 : 0)
+        .anyMatch(operand -> operand >= MIN_EXTREME_OPERAND);
+  }
+
+  /** Returns whether the filled value of the order at {@code sequence} may have overflowed. */
+  boolean mayLackTotals(long sequence) {
+    return filledValuesBySequence.getOrDefault(sequence, 0.0) >= MIN_EXTREME_OPERAND;
+  }
+
+  private void observeFilledValue(LoggedRequest request) {
+    ModelOrder order = model.findNamedOrder(values);
+    if (order != null && request.type().isVenueEvent()) {
+      double value = Quantities.toDecimal(request.quantity()).multiply(Prices.toDecimal(request.priceOrAmount())).doubleValue();
+      filledValuesBySequence.merge(order.getState().sequence(), value, Double::sum);
+    }
   }
 
   /** An order has reserved every row that a fill within its open quantity needs. */

@@ -70,12 +70,15 @@ public final class DifferentialRun implements Agent {
   private final FileStore riskStore;
   private final RandomGenerator random;
   private final RequestDraws requests;
+  private final int fillerAccountCount;
   private @Nullable List<StoredFile> snapshot;
   private long timeMicros = TimeUnit.DAYS.toMicros(FIRST_EPOCH_DAY);
   private int epochDay = FIRST_EPOCH_DAY;
   private int endOfDayCount;
 
-  public DifferentialRun(Simulation simulation) throws IOException {
+  /** Two of every 32 values of {@code seed} start with nearly full tables. */
+  public DifferentialRun(Simulation simulation, long seed) throws IOException {
+ fillerAccountCount = seed % 16 == 0 ? 1 + Math.floorMod(seed / 16, 2) : 0;
     this.simulation = simulation;
     process = simulation.createProcess("stages");
     random = simulation.createRandom();
@@ -104,7 +107,7 @@ public final class DifferentialRun implements Agent {
       beginBatch();
       appendConfiguration();
       applyBatch();
-      if (random.nextInt(16) == 0) {
+      if (fillerAccountCount > 0) {
         fillTables();
       }
       long endSequence = appliers.getFirst().getSequence() + RECORD_COUNT;
@@ -176,18 +179,17 @@ public final class DifferentialRun implements Agent {
 
   /** Leaves a few rows of the smallest tables of positions and, with many symbols, of instruments. */
   private void fillTables() throws IOException {
-    int accountCount = random.nextBoolean() ? 1 : 2;
     Request request = new Request();
     int tradingDay = TradingDays.fromEpochDay(epochDay);
-    int rowCount = TableBounds.MIN_ROW_COUNT - random.nextInt(20);
-    for (int row = -accountCount; row < rowCount; ) {
+    int rowCount = TableBounds.MIN_ROW_COUNT - random.nextInt(3 * fillerAccountCount);
+    for (int row = -fillerAccountCount; row < rowCount; ) {
       beginBatch();
       for (int end = Math.min(rowCount, row + FILLER_BATCH_SIZE); row < end; row++) {
-        long account = AccountIds.parse("FILLER-" + Math.floorMod(row, accountCount));
+        long account = AccountIds.parse("FILLER-" + Math.floorMod(row, fillerAccountCount));
         if (row < 0) {
           request.setOpenAccount(account, "opening", AccountType.CASH);
         } else {
-          request.setPosition(account, "row-" + row, "F" + row / accountCount, null, BigDecimal.ONE);
+          request.setPosition(account, "row-" + row, "F" + row / fillerAccountCount, null, BigDecimal.ONE);
         }
         beginRun(/* sessionId= */ 1);
         request.setTradingDay(tradingDay).appendTo(batch);

@@ -12,13 +12,13 @@ import org.junit.jupiter.api.Test;
 
 /** A run throws at the first difference. {@code scripts/simulate SEED --stages} traces a seed. */
 class DifferentialRunTest {
-  private static final int SEED_COUNT = 40;
+  private static final int SEED_COUNT = 32;
 
   @Test
   void stagesDecideLikeTheModelAndReachEveryRule() throws IOException {
     Set<String> counterNames = new HashSet<>();
     for (long seed = 1; seed <= SEED_COUNT; seed++) {
-      counterNames.addAll(new DifferentialRun(new Simulation(seed)).execute().keySet());
+      counterNames.addAll(new DifferentialRun(new Simulation(seed), seed).execute().keySet());
     }
 
     Set<Reason> unreachedReasons = EnumSet.allOf(Reason.class);

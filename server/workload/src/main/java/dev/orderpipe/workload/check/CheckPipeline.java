@@ -1,5 +1,7 @@
 package dev.orderpipe.workload.check;
 
+import java.util.Objects;
+import dev.orderpipe.workload.generator.Workload;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.workload.RequestValues;
 import dev.orderpipe.workload.generator.GeneratedRequest;
@@ -12,8 +14,11 @@ import java.util.concurrent.Executor;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 
-/** Passes decisions, with the values of their requests, in batches to a consumer on an executor. */
-final class DecisionQueue {
+/**
+ * Passes decisions in batches to a consumer. One executor computes the values of their requests, and
+ * another runs the consumer, so that each takes about a third of the checker's time.
+ */
+final class CheckPipeline {
   /** Reused once its batch is consumed. */
   static final class Decision {
     final RequestValues values = new RequestValues();
@@ -25,15 +30,24 @@ final class DecisionQueue {
   private static final int BATCH_SIZE = 1024;
   private static final int BATCH_COUNT = 16;
 
-  private final class Batch implements Runnable {
+  private final class Batch {
+ final GeneratedRequest request = new GeneratedRequest(workload);
+ final long[] numbers = new long[BATCH_SIZE];
+ final long[] sequences = new long[BATCH_SIZE];
+ final byte[] reasonCodes = new byte[BATCH_SIZE];
     final Decision[] decisions =
         Stream.generate(Decision::new).limit(BATCH_SIZE).toArray(Decision[]::new);
     CompletableFuture<Void> completion = CompletableFuture.completedFuture(null);
     int size;
 
-    @Override
-    public void run() {
-      consumer.accept(decisions, size);
+    void computeDecisions() {
+      for (int index = 0; index < size; index++) {
+        Decision decision = decisions[index];
+        decision.number = numbers[index];
+        request.moveTo(decision.number).copyValuesTo(decision.values, days).sequence = sequences[index];
+        decision.accountNumber = request.getAccountNumber();
+        decision.reason = Objects.requireNonNull(Reason.fromCode(reasonCodes[index]));
+      }
     }
 
     void awaitCompletion() {
@@ -48,34 +62,37 @@ final class DecisionQueue {
   /** From the oldest. The last one is being filled. */
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
 
+  private final Workload workload;
   private final RequestDays days;
   private final ObjIntConsumer<Decision[]> consumer;
-  private Executor executor = Runnable::run;
+  private Executor valueExecutor = Runnable::run;
+  private Executor consumerExecutor = Runnable::run;
   private int lastBatchSize;
 
   /** {@code consumer} gets a batch and its size. */
-  DecisionQueue(RequestDays days, ObjIntConsumer<Decision[]> consumer) {
+  CheckPipeline(Workload workload, RequestDays days, ObjIntConsumer<Decision[]> consumer) {
+ this.workload = workload;
     this.days = days;
     this.consumer = consumer;
     batches.add(new Batch());
   }
 
-  /** {@code newExecutor} must run its tasks one at a time, in order. */
-  void setExecutor(Executor newExecutor) {
-    executor = newExecutor;
+  /** Each must run its tasks one at a time, in order. */
+  void setExecutors(Executor forValues, Executor forConsumer) {
+ valueExecutor = forValues;
+ consumerExecutor = forConsumer;
     while (batches.size() < BATCH_COUNT) {
       batches.addFirst(new Batch());
     }
   }
 
   /** Throws what the consumer has thrown for an earlier batch. */
-  void addDecision(GeneratedRequest request, Answer answer) {
-    Decision decision = batches.getLast().decisions[lastBatchSize++];
-    request.copyValuesTo(decision.values, days).sequence = answer.getSequence();
-    decision.number = request.getNumber();
-    decision.accountNumber = request.getAccountNumber();
-    decision.reason = answer.getReason();
-    if (lastBatchSize == BATCH_SIZE) {
+  void addDecision(long number, Answer answer) {
+    Batch batch = batches.getLast();
+    batch.numbers[lastBatchSize] = number;
+    batch.sequences[lastBatchSize] = answer.getSequence();
+    batch.reasonCodes[lastBatchSize] = answer.getReason().code();
+    if (++lastBatchSize == BATCH_SIZE) {
       submitBatch();
     }
   }
@@ -90,7 +107,11 @@ final class DecisionQueue {
   private void submitBatch() {
     Batch batch = batches.getLast();
     batch.size = lastBatchSize;
-    batch.completion = CompletableFuture.runAsync(batch, executor);
+    CompletableFuture<Void> computation = CompletableFuture.runAsync(batch::computeDecisions, valueExecutor);
+    batch.completion = CompletableFuture.runAsync(() -> {
+      computation.join();
+      consumer.accept(batch.decisions, batch.size);
+    }, consumerExecutor);
     lastBatchSize = 0;
     batches.addLast(batches.removeFirst());
     batches.getLast().awaitCompletion();

@@ -10,6 +10,7 @@ import dev.orderpipe.client.Result;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Limits;
+import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.record.Side;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -27,12 +28,15 @@ final class SyntheticTraffic implements Agent {
   private static final int MAX_ORDER_AGE = 100_000;
   private static final int ROUNDS_PER_RECONNECT = 100;
   private static final int UNDATED_INTERVAL = 11;
+  private static final int BROKERAGE_INTERVAL = 4;
   private static final int ID_DIGITS = 10;
   private static final String UUID_PATTERN = new UUID(0, 0).toString();
   private static final List<String> SYMBOLS = List.of("A", "IBM", "BRK.B", "AAPL  270115C00150000");
 
   private final List<Gateway> gateways = new ArrayList<>();
   private final List<GatewayConnection> connections = new ArrayList<>();
+  private final SyntheticBrokerage brokerage = new SyntheticBrokerage(SYMBOLS);
+  private final Gateway operator;
   private final SplittableRandom random = new SplittableRandom(1);
   private final Request request = new Request();
   private final AsciiText id = new AsciiText();
@@ -44,6 +48,13 @@ final class SyntheticTraffic implements Agent {
   private int roundCount;
 
   SyntheticTraffic(Environment environment, PrivatePipeline pipeline) throws IOException {
+    connections.add(
+        new GatewayConnection(environment, List.of(pipeline.createAccess(Principals.OPERATOR))));
+    operator =
+        connections
+            .getFirst()
+            .openGateway(
+                Principals.OPERATOR, GatewaySettings.DEFAULT, (_, result) -> countResult(result));
     // The first gateway has its own socket, and the others share one.
     List<ClusterAccess> accesses =
         IntStream.rangeClosed(1, PrivatePipeline.GATEWAY_COUNT)
@@ -102,6 +113,11 @@ final class SyntheticTraffic implements Agent {
       openGateway(PrivatePipeline.GATEWAY_COUNT);
     }
     for (long count = drawLogUniform(MAX_ROUND_SIZE); count > 0; count--) {
+      if (random.nextInt(BROKERAGE_INTERVAL) == 0 && operator.isAvailable()) {
+        Request content = brokerage.createRequest(operator.getTradingDay(0));
+        pendingCount += operator.submit(content, /* tag= */ 0) == null ? 1 : 0;
+        continue;
+      }
       // An earlier number is a retry, or a conflict if it is a cancel that draws another order.
       long number = random.nextInt(50) == 0 ? drawEarlierNumber() : nextNumber++;
       Gateway gateway = gateways.get(random.nextInt(gateways.size()));

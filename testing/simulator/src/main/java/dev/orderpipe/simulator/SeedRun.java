@@ -28,13 +28,13 @@ final class SeedRun {
   private final Simulation simulation;
 
   SeedRun(long seed) {
- this.seed = seed;
+    this.seed = seed;
     simulation = new Simulation(seed);
   }
 
   long getSeed() {
- return seed;
-}
+    return seed;
+  }
 
   Simulation getSimulation() {
     return simulation;

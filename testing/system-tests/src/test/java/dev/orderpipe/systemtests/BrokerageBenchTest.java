@@ -1,13 +1,15 @@
 package dev.orderpipe.systemtests;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BrokerageBenchTest {
   @Test
-  void passesAcrossAnEndOfDayAndLeavesTheClusterReadyForOtherRuns(@TempDir Path directory) throws Exception {
+  void passesAcrossAnEndOfDayAndLeavesTheClusterReadyForOtherRuns(@TempDir Path directory)
+      throws Exception {
     ClusterFixture fixture = new ClusterFixture(directory);
     try {
       fixture.initializeCluster("--test", "--accounts=100");
@@ -21,7 +23,11 @@ class BrokerageBenchTest {
     }
   }
 
-  private static String runBench(ClusterFixture fixture, String traffic, String option) throws Exception {
-    return fixture.runCommand("bench", "--rate=3000", "--seconds=1", "--warmup=1", traffic, option).assertExitCode(0).output();
+  private static String runBench(ClusterFixture fixture, String traffic, String option)
+      throws Exception {
+    return fixture
+        .runCommand("bench", "--rate=3000", "--seconds=1", "--warmup=1", traffic, option)
+        .assertExitCode(0)
+        .output();
   }
 }

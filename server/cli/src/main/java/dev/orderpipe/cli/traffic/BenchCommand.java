@@ -1,6 +1,5 @@
 package dev.orderpipe.cli.traffic;
 
-import dev.orderpipe.workload.generator.Phase;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.client.SessionRefusedException;
 import dev.orderpipe.monitor.LongCycleReport;
@@ -9,6 +8,7 @@ import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.workload.check.PromiseViolationException;
+import dev.orderpipe.workload.generator.Phase;
 import dev.orderpipe.workload.generator.Range;
 import dev.orderpipe.workload.latency.SecondReport;
 import dev.orderpipe.workload.load.LoadPlan;
@@ -65,7 +65,10 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Sender threads. The default depends on rate, gateways and cores.")
   private @Nullable Integer threadCount;
 
-  @Option(names = "--end-of-day-at", paramLabel = "S", description = "Expire the open orders after so many measured seconds.")
+  @Option(
+      names = "--end-of-day-at",
+      paramLabel = "S",
+      description = "Expire the open orders after so many measured seconds.")
   private @Nullable Integer endOfDaySecond;
 
   @Option(
@@ -88,7 +91,8 @@ public final class BenchCommand implements Callable<Integer> {
     }
     int seconds = plan.phases().stream().mapToInt(Phase::seconds).sum();
     if (endOfDaySecond != null && (endOfDaySecond < 0 || endOfDaySecond >= seconds)) {
-      throw CommandException.forBadInput("--end-of-day-at must be from 0 to " + (seconds - 1) + ", but is " + endOfDaySecond);
+      throw CommandException.forBadInput(
+          "--end-of-day-at must be from 0 to " + (seconds - 1) + ", but is " + endOfDaySecond);
     }
     options.checkSeriesWritable();
     PrintWriter output = spec.commandLine().getOut();
@@ -108,8 +112,8 @@ public final class BenchCommand implements Callable<Integer> {
       LoadRun run = new LoadRun(directory.getDirectory(), plan, scope, progress);
       run.setTakeOver(takeOver.isSet());
       if (endOfDaySecond != null) {
- run.setEndOfDaySecond(endOfDaySecond);
-}
+        run.setEndOfDaySecond(endOfDaySecond);
+      }
       LoadResult result =
           shareOptions == null
               ? run.execute()

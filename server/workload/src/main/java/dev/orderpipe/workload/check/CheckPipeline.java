@@ -1,13 +1,13 @@
 package dev.orderpipe.workload.check;
 
-import java.util.Objects;
-import dev.orderpipe.workload.generator.Workload;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.workload.RequestValues;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.generator.RequestDays;
+import dev.orderpipe.workload.generator.Workload;
 import dev.orderpipe.workload.history.Answer;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -15,8 +15,8 @@ import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 
 /**
- * Passes decisions in batches to a consumer. One executor computes the values of their requests, and
- * another runs the consumer, so that each takes about a third of the checker's time.
+ * Passes decisions in batches to a consumer. One executor computes the values of their requests,
+ * and another runs the consumer, so that each takes about a third of the checker's time.
  */
 final class CheckPipeline {
   /** Reused once its batch is consumed. */
@@ -31,10 +31,10 @@ final class CheckPipeline {
   private static final int BATCH_COUNT = 16;
 
   private final class Batch {
- final GeneratedRequest request = new GeneratedRequest(workload);
- final long[] numbers = new long[BATCH_SIZE];
- final long[] sequences = new long[BATCH_SIZE];
- final byte[] reasonCodes = new byte[BATCH_SIZE];
+    final GeneratedRequest request = new GeneratedRequest(workload);
+    final long[] numbers = new long[BATCH_SIZE];
+    final long[] sequences = new long[BATCH_SIZE];
+    final byte[] reasonCodes = new byte[BATCH_SIZE];
     final Decision[] decisions =
         Stream.generate(Decision::new).limit(BATCH_SIZE).toArray(Decision[]::new);
     CompletableFuture<Void> completion = CompletableFuture.completedFuture(null);
@@ -44,7 +44,8 @@ final class CheckPipeline {
       for (int index = 0; index < size; index++) {
         Decision decision = decisions[index];
         decision.number = numbers[index];
-        request.moveTo(decision.number).copyValuesTo(decision.values, days).sequence = sequences[index];
+        request.moveTo(decision.number).copyValuesTo(decision.values, days).sequence =
+            sequences[index];
         decision.accountNumber = request.getAccountNumber();
         decision.reason = Objects.requireNonNull(Reason.fromCode(reasonCodes[index]));
       }
@@ -71,7 +72,7 @@ final class CheckPipeline {
 
   /** {@code consumer} gets a batch and its size. */
   CheckPipeline(Workload workload, RequestDays days, ObjIntConsumer<Decision[]> consumer) {
- this.workload = workload;
+    this.workload = workload;
     this.days = days;
     this.consumer = consumer;
     batches.add(new Batch());
@@ -79,8 +80,8 @@ final class CheckPipeline {
 
   /** Each must run its tasks one at a time, in order. */
   void setExecutors(Executor forValues, Executor forConsumer) {
- valueExecutor = forValues;
- consumerExecutor = forConsumer;
+    valueExecutor = forValues;
+    consumerExecutor = forConsumer;
     while (batches.size() < BATCH_COUNT) {
       batches.addFirst(new Batch());
     }
@@ -107,11 +108,15 @@ final class CheckPipeline {
   private void submitBatch() {
     Batch batch = batches.getLast();
     batch.size = lastBatchSize;
-    CompletableFuture<Void> computation = CompletableFuture.runAsync(batch::computeDecisions, valueExecutor);
-    batch.completion = CompletableFuture.runAsync(() -> {
-      computation.join();
-      consumer.accept(batch.decisions, batch.size);
-    }, consumerExecutor);
+    CompletableFuture<Void> computation =
+        CompletableFuture.runAsync(batch::computeDecisions, valueExecutor);
+    batch.completion =
+        CompletableFuture.runAsync(
+            () -> {
+              computation.join();
+              consumer.accept(batch.decisions, batch.size);
+            },
+            consumerExecutor);
     lastBatchSize = 0;
     batches.addLast(batches.removeFirst());
     batches.getLast().awaitCompletion();

@@ -104,10 +104,10 @@ public final class HistoryChecker {
   }
 
   /** Moves the requests' values and the model to two executors, each with a single thread. */
- public void useExecutors(Executor forValues, Executor forModel) {
- usesExecutors = true;
- model.useExecutors(forValues, forModel);
-}
+  public void useExecutors(Executor forValues, Executor forModel) {
+    usesExecutors = true;
+    model.useExecutors(forValues, forModel);
+  }
 
   /** For a caller that changes controls during the run, and checks every decision in the log. */
   public void disableModel() {
@@ -161,7 +161,7 @@ public final class HistoryChecker {
       lastReservedCount = observations.removeLong();
       for (; nextNumber < answerCount; nextNumber++) {
         request.moveTo(nextNumber);
- history.readAnswer(nextNumber, answer);
+        history.readAnswer(nextNumber, answer);
         checkAnswer();
       }
     }

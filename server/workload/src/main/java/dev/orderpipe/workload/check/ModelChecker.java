@@ -70,8 +70,8 @@ final class ModelChecker {
   }
 
   void useExecutors(Executor forValues, Executor forModel) {
- decisions.setExecutors(forValues, forModel);
-}
+    decisions.setExecutors(forValues, forModel);
+  }
 
   /** A wrong decision throws from this or a later call, at the latest {@link #awaitDecisions}. */
   void checkDecision(long number, Answer answer) {

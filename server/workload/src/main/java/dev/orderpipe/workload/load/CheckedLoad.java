@@ -76,8 +76,8 @@ final class CheckedLoad {
   }
 
   void useExecutors(Executor forValues, Executor forModel) {
- checker.useExecutors(forValues, forModel);
-}
+    checker.useExecutors(forValues, forModel);
+  }
 
   void disableModel() {
     checker.disableModel();

@@ -1,23 +1,15 @@
 package dev.orderpipe.workload.load;
 
-import java.util.stream.IntStream;
-import dev.orderpipe.client.TradingCalendar;
-import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.Gateway;
-import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.GatewaySettings;
-import dev.orderpipe.client.Request;
-import dev.orderpipe.client.Result;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.LongCycle;
 import dev.orderpipe.io.system.SystemClock;
-import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.workload.check.DecisionLookup;
 import dev.orderpipe.workload.check.PromiseViolationException;
-import dev.orderpipe.workload.generator.Brokerage;
 import dev.orderpipe.workload.latency.LatencyRecorder;
 import dev.orderpipe.workload.latency.SecondHistogram;
 import dev.orderpipe.workload.send.GatewayLoop;
@@ -27,12 +19,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class LoadRun {
   /** How long after a request's timeout the run still tries to learn its decision. */
   private static final Duration RESOLUTION_TIMEOUT = Duration.ofSeconds(30);
-
 
   private final ClusterDirectory directory;
   private final LoadPlan plan;
@@ -81,7 +70,9 @@ public final class LoadRun {
     stallLimit = plan.timeout().plus(RESOLUTION_TIMEOUT);
   }
 
-  /** Makes the run expire the open orders after {@code seconds} of the measurement, as the operator. */
+  /**
+   * Makes the run expire the open orders after {@code seconds} of the measurement, as the operator.
+   */
   public void setEndOfDaySecond(int seconds) {
     endOfDayOffset = Duration.ofSeconds(seconds);
   }
@@ -103,8 +94,8 @@ public final class LoadRun {
     CheckedLoad load =
         new CheckedLoad(state, config, latencies, calendars.getControlLogs(), DecisionLookup.NONE);
     try (ExecutorService valueThread = createThread("values");
- ExecutorService modelThread = createThread("model");
- RunOperator operator = new RunOperator(directory, config, plan.timeout(), state)) {
+        ExecutorService modelThread = createThread("model");
+        RunOperator operator = new RunOperator(directory, config, plan.timeout(), state)) {
       load.useExecutors(valueThread, modelThread);
       checkPreconditions(load, operator);
       connectGateways();
@@ -112,8 +103,8 @@ public final class LoadRun {
       runSteps(load.createSetup(loops.getFirst().getGateways()), calendars);
       operator.setRunControls(true);
       if (endOfDayOffset != null) {
- operator.connect();
-}
+        operator.connect();
+      }
       sendAndCheck(load, calendars, operator);
       runSteps(load.createAudit(loops.getFirst().getGateways()), calendars);
       pollCalendarsUntil(load::tryFinishAudit, calendars);
@@ -194,10 +185,12 @@ public final class LoadRun {
     }
   }
 
-  private void sendAndCheck(CheckedLoad load, CalendarObserver calendars, RunOperator operator) throws IOException {
+  private void sendAndCheck(CheckedLoad load, CalendarObserver calendars, RunOperator operator)
+      throws IOException {
     long measurementStartNs = startSenders() + TimeUnit.SECONDS.toNanos(plan.warmUpSeconds());
     measurementStartTime = Instant.now().plusNanos(measurementStartNs - clock.getMonotonicNs());
-    long endOfDayNs = endOfDayOffset == null ? Long.MAX_VALUE : measurementStartNs + endOfDayOffset.toNanos();
+    long endOfDayNs =
+        endOfDayOffset == null ? Long.MAX_VALUE : measurementStartNs + endOfDayOffset.toNanos();
     ProgressMonitor progress = new ProgressMonitor(stallLimit, listener);
     long answeredCount = 0;
     while (!load.hasCollectedAllAnswers()) {

@@ -63,7 +63,10 @@ final class LoadSender implements RequestSource {
 
   LoadSender(LoadState state, GatewayGroup gateways, SenderRouting.Cursor routing, long startNs) {
     this.routing = routing;
- maxNumbersPerCall = routing.getSenderCount() * Math.max(MAX_REQUESTS_PER_CALL, BACKLOG_REQUESTS_PER_GATEWAY * gateways.getAll().size());
+    maxNumbersPerCall =
+        routing.getSenderCount()
+            * Math.max(
+                MAX_REQUESTS_PER_CALL, BACKLOG_REQUESTS_PER_GATEWAY * gateways.getAll().size());
     this.state = state;
     this.gateways = gateways;
     this.startNs = startNs;

@@ -1,23 +1,24 @@
 package dev.orderpipe.workload.load;
 
-import java.util.ArrayDeque;
-import dev.orderpipe.workload.generator.Brokerage;
 import dev.orderpipe.client.ClusterAccess;
-import dev.orderpipe.protocol.config.ClusterConfig;
-import dev.orderpipe.protocol.config.ClusterDirectory;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.GatewaySettings;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Queue;
-import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.client.TradingCalendar;
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.workload.generator.Brokerage;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** The operator commands of a run. It connects only once it has one, because that needs the key. */
 final class RunOperator implements AutoCloseable {
   private static final int MAX_PENDING_COMMANDS = 256;
@@ -34,12 +35,19 @@ final class RunOperator implements AutoCloseable {
     this.timeout = timeout;
     partitionCount = config.getPartitionCount();
     Brokerage brokerage = state.workload().getBrokerage();
-    brokerageSetup = brokerage == null ? null : new BrokerageSetup(brokerage, new RequestFactory(state.workload(), state.days()), partitionCount);
+    brokerageSetup =
+        brokerage == null
+            ? null
+            : new BrokerageSetup(
+                brokerage, new RequestFactory(state.workload(), state.days()), partitionCount);
   }
 
   GatewayClient connect() throws IOException {
     if (client == null) {
-      client = GatewayClient.connect(ClusterAccess.readOperator(directory.path()), GatewaySettings.DEFAULT.withRequestTimeout(timeout));
+      client =
+          GatewayClient.connect(
+              ClusterAccess.readOperator(directory.path()),
+              GatewaySettings.DEFAULT.withRequestTimeout(timeout));
     }
     return client;
   }
@@ -67,7 +75,8 @@ final class RunOperator implements AutoCloseable {
     for (int partition = 0; partition < partitionCount; partition++) {
       TradingCalendar calendar = connect().getCalendar(partition);
       int number = calendar == null ? 1 : calendar.getEndOfDayCount() + 1;
-      submitCommand(new Request().setEndOfDay(number, "bench", "generated load").setPartition(partition));
+      submitCommand(
+          new Request().setEndOfDay(number, "bench", "generated load").setPartition(partition));
     }
   }
 
@@ -93,7 +102,8 @@ final class RunOperator implements AutoCloseable {
     while (results.size() > maxCount) {
       Result result = results.remove().join();
       if (result.getReason() != Reason.OK) {
-        throw new UncheckedIOException(new IOException("an operator command of the run got " + result));
+        throw new UncheckedIOException(
+            new IOException("an operator command of the run got " + result));
       }
     }
   }

@@ -47,9 +47,9 @@ final class CommandModel {
     Buffer body = new Buffer(record.getBodyLength());
     body.putBytes(0, record.getBuffer(), record.getBodyOffset(), record.getBodyLength());
     return reason -> {
- if (tables.mayBeFull(reason)) {
- return;
-}
+      if (tables.mayBeFull(reason)) {
+        return;
+      }
       Reason expected = applyCommand(type, body, timeMicros);
       if (expected != null && reason != expected) {
         throw new CheckFailure(

@@ -1,6 +1,5 @@
 package dev.orderpipe.simulator.check;
 
-import dev.orderpipe.protocol.record.CancelDecisions;
 import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.OrderStatus;
@@ -9,6 +8,7 @@ import dev.orderpipe.protocol.record.AccountStateDecoder;
 import dev.orderpipe.protocol.record.AccountStatus;
 import dev.orderpipe.protocol.record.AccountType;
 import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.CancelDecisions;
 import dev.orderpipe.protocol.record.OpenOrdersQueryDecoder;
 import dev.orderpipe.protocol.record.OrderPageDecoder;
 import dev.orderpipe.protocol.record.OrderStateDecoder;
@@ -117,7 +117,10 @@ public final class QueryChecker {
     if (answer != null) {
       OrderStateDecoder state =
           new OrderStateDecoder().wrap(answer, 0, OrderStateDecoder.BLOCK_LENGTH, VERSION);
-      actual = OrderStatus.fromCode(state.status()).isOpen() ? formatOrder(state, trading.getModel().getAccount(query.account())) : null;
+      actual =
+          OrderStatus.fromCode(state.status()).isOpen()
+              ? formatOrder(state, trading.getModel().getAccount(query.account()))
+              : null;
     }
     // A flagged query searches another date.
     if (!query.isPossibleResend()) {
@@ -177,7 +180,8 @@ public final class QueryChecker {
     for (int offset = OrderPageDecoder.BLOCK_LENGTH;
         offset < page.capacity();
         offset = state.limit()) {
-      entries.add(formatOrder(state.wrap(page, offset, OrderStateDecoder.BLOCK_LENGTH, VERSION), account));
+      entries.add(
+          formatOrder(state.wrap(page, offset, OrderStateDecoder.BLOCK_LENGTH, VERSION), account));
     }
     return entries;
   }
@@ -185,8 +189,12 @@ public final class QueryChecker {
   private String formatOrder(OrderStateDecoder state, ModelAccount account) {
     long filledQuantity = state.filledQuantity();
     if (filledQuantity == CancelDecisions.NOT_STORED && trading.mayLackTotals(state.sequence())) {
-      filledQuantity = account.listOpenOrders().stream().map(ModelOrder::getState).filter(order -> order.sequence() == state.sequence())
-          .mapToLong(ModelOrder.State::filledQuantity).sum();
+      filledQuantity =
+          account.listOpenOrders().stream()
+              .map(ModelOrder::getState)
+              .filter(order -> order.sequence() == state.sequence())
+              .mapToLong(ModelOrder.State::filledQuantity)
+              .sum();
     }
     return new ModelOrder.State(
             state.sequence(),

@@ -1,9 +1,10 @@
 package dev.orderpipe.simulator.check;
 
-import java.util.HashSet;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.workload.RequestValues;
+import java.util.HashSet;
 import java.util.Set;
+
 /**
  * When a table of {@code docs/limits.md} may be full. Rows are freed at no specified time, so it
  * counts all that requests could ever have taken.
@@ -33,7 +34,9 @@ public final class TableBounds {
     }
   }
 
-  /** Returns false for any other {@code reason}, and for the limit of open orders, which is exact. */
+  /**
+   * Returns false for any other {@code reason}, and for the limit of open orders, which is exact.
+   */
   boolean mayBeFull(Reason reason) {
     boolean mayLackSymbolRow = symbols.size() + MAX_COMMAND_ROW_COUNT > MIN_ROW_COUNT;
     return switch (reason) {

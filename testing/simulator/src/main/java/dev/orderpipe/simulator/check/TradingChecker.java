@@ -1,17 +1,15 @@
 package dev.orderpipe.simulator.check;
 
-import dev.orderpipe.protocol.record.Side;
-import java.util.stream.DoubleStream;
 import dev.orderpipe.protocol.Prices;
 import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.workload.RequestValues;
 import dev.orderpipe.workload.model.AccountSnapshot;
 import dev.orderpipe.workload.model.BrokerModel;
 import dev.orderpipe.workload.model.ModelAccount;
 import dev.orderpipe.workload.model.ModelOrder;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,8 +72,8 @@ public final class TradingChecker {
   }
 
   TableBounds getTables() {
- return tables;
-}
+    return tables;
+  }
 
   /** Returns the order with that name, of any date if {@code day} is 0. */
   @Nullable ModelOrder findOrder(long account, String id, int day) {
@@ -99,11 +97,16 @@ public final class TradingChecker {
     tables.observeRequest(values);
     observeFilledValue(request);
     Reason tableState = tables.mayBeFull(reason) && !isCoveredFill(request) ? reason : Reason.OK;
-    if (request.type() == RecordType.ORDER && tableState == Reason.OK && model.getOpenOrderCount() >= tables.maxOpenOrders) {
+    if (request.type() == RecordType.ORDER
+        && tableState == Reason.OK
+        && model.getOpenOrderCount() >= tables.maxOpenOrders) {
       tableState = Reason.TOO_MANY_OPEN_ORDERS;
     }
     boolean isOrder = request.type() == RecordType.ORDER || request.type() == RecordType.REPLACE;
-    Reason expected = isOrder || tableState == Reason.OK ? model.applyRequest(values, account, tableState) : tableState;
+    Reason expected =
+        isOrder || tableState == Reason.OK
+            ? model.applyRequest(values, account, tableState)
+            : tableState;
     LOG.debug("{} got {}", request, reason);
     if (reason != expected) {
       throw new CheckFailure(
@@ -142,9 +145,11 @@ public final class TradingChecker {
     return DoubleStream.of(
             Quantities.toDecimal(request.quantity()).doubleValue(),
             Quantities.toDecimal(order == null ? 0 : order.getState().openQuantity()).doubleValue(),
-            Quantities.toDecimal(order == null ? 0 : order.getState().filledQuantity()).doubleValue(),
+            Quantities.toDecimal(order == null ? 0 : order.getState().filledQuantity())
+                .doubleValue(),
             Prices.toDecimal(request.priceOrAmount()).doubleValue() * multiplier,
-            Prices.toDecimal(model.getControls().getReferencePrice(symbol)).doubleValue() * multiplier,
+            Prices.toDecimal(model.getControls().getReferencePrice(symbol)).doubleValue()
+                * multiplier,
             // The credit of the smallest short position.
             mayCover ? Prices.toDecimal(account.filledExposure()).doubleValue() * 1e6 : 0)
         .anyMatch(operand -> operand >= MIN_EXTREME_OPERAND);
@@ -158,7 +163,10 @@ public final class TradingChecker {
   private void observeFilledValue(LoggedRequest request) {
     ModelOrder order = model.findNamedOrder(values);
     if (order != null && request.type().isVenueEvent()) {
-      double value = Quantities.toDecimal(request.quantity()).multiply(Prices.toDecimal(request.priceOrAmount())).doubleValue();
+      double value =
+          Quantities.toDecimal(request.quantity())
+              .multiply(Prices.toDecimal(request.priceOrAmount()))
+              .doubleValue();
       filledValuesBySequence.merge(order.getState().sequence(), value, Double::sum);
     }
   }
@@ -166,7 +174,9 @@ public final class TradingChecker {
   /** An order has reserved every row that a fill within its open quantity needs. */
   private boolean isCoveredFill(LoggedRequest request) {
     ModelOrder order = model.findNamedOrder(values);
-    return request.type() == RecordType.FILL && order != null && Quantities.compare(request.quantity(), order.getState().openQuantity()) <= 0;
+    return request.type() == RecordType.FILL
+        && order != null
+        && Quantities.compare(request.quantity(), order.getState().openQuantity()) <= 0;
   }
 
   private void copyValues(LoggedRequest request, Origin origin) {

@@ -1,18 +1,16 @@
 package dev.orderpipe.simulator.trading;
 
-import dev.orderpipe.protocol.AccountIds;
-import dev.orderpipe.protocol.record.AccountType;
-import java.math.BigDecimal;
-import dev.orderpipe.protocol.record.OpenOrderLimitEncoder;
-import dev.orderpipe.simulator.check.TableBounds;
-import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.io.Agent;
+import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.TradingDays;
+import dev.orderpipe.protocol.record.AccountType;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.ConfigureEncoder;
+import dev.orderpipe.protocol.record.OpenOrderLimitEncoder;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.SessionOpenedEncoder;
 import dev.orderpipe.protocol.record.StageOutputs;
@@ -26,6 +24,7 @@ import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.check.CheckFailure;
 import dev.orderpipe.simulator.check.RequestChecker;
+import dev.orderpipe.simulator.check.TableBounds;
 import dev.orderpipe.simulator.cluster.Draws;
 import dev.orderpipe.stages.order.OrderStateMachine;
 import dev.orderpipe.stages.reply.ReplyStateMachine;
@@ -35,6 +34,7 @@ import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,7 +78,7 @@ public final class DifferentialRun implements Agent {
 
   /** Two of every 32 values of {@code seed} start with nearly full tables. */
   public DifferentialRun(Simulation simulation, long seed) throws IOException {
- fillerAccountCount = seed % 16 == 0 ? 1 + Math.floorMod(seed / 16, 2) : 0;
+    fillerAccountCount = seed % 16 == 0 ? 1 + Math.floorMod(seed / 16, 2) : 0;
     this.simulation = simulation;
     process = simulation.createProcess("stages");
     random = simulation.createRandom();
@@ -153,7 +153,7 @@ public final class DifferentialRun implements Agent {
   }
 
   private void appendConfiguration() {
- int maxOpenOrders = Draws.drawLogUniform(random, 20, 1000);
+    int maxOpenOrders = Draws.drawLogUniform(random, 20, 1000);
     batch.beginRun(Sessions.SEQUENCER, 0, 0);
     new ConfigureEncoder()
         .wrap(batch.getBuffer(), batch.getBodyOffset())
@@ -168,7 +168,10 @@ public final class DifferentialRun implements Agent {
           .sessionId(sessionId);
       batch.endRecord(RecordType.SESSION_OPENED);
     }
-    new OpenOrderLimitEncoder().wrap(batch.getBuffer(), batch.getBodyOffset()).maxOpenOrders(maxOpenOrders).maxAccountRows(Draws.drawLogUniform(random, 4, 1000));
+    new OpenOrderLimitEncoder()
+        .wrap(batch.getBuffer(), batch.getBodyOffset())
+        .maxOpenOrders(maxOpenOrders)
+        .maxAccountRows(Draws.drawLogUniform(random, 4, 1000));
     batch.endRecord(RecordType.OPEN_ORDER_LIMIT);
     new UndatedIdLimitEncoder()
         .wrap(batch.getBuffer(), batch.getBodyOffset())
@@ -177,7 +180,9 @@ public final class DifferentialRun implements Agent {
     appendDayChange();
   }
 
-  /** Leaves a few rows of the smallest tables of positions and, with many symbols, of instruments. */
+  /**
+   * Leaves a few rows of the smallest tables of positions and, with many symbols, of instruments.
+   */
   private void fillTables() throws IOException {
     Request request = new Request();
     int tradingDay = TradingDays.fromEpochDay(epochDay);
@@ -189,7 +194,8 @@ public final class DifferentialRun implements Agent {
         if (row < 0) {
           request.setOpenAccount(account, "opening", AccountType.CASH);
         } else {
-          request.setPosition(account, "row-" + row, "F" + row / fillerAccountCount, null, BigDecimal.ONE);
+          request.setPosition(
+              account, "row-" + row, "F" + row / fillerAccountCount, null, BigDecimal.ONE);
         }
         beginRun(/* sessionId= */ 1);
         request.setTradingDay(tradingDay).appendTo(batch);

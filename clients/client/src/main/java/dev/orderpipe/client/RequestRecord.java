@@ -3,6 +3,7 @@ package dev.orderpipe.client;
 import static dev.orderpipe.protocol.Ranges.checkAtLeast;
 
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.ByteArrays;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.TradingDays;
@@ -13,6 +14,14 @@ import java.util.Objects;
 
 /** The encoded content of a {@link Request}, and the partition that it addresses. */
 public abstract sealed class RequestRecord permits CommandRequest {
+  // A saved request is its account, its partition, its trading day and its record.
+  private static final int SAVED_PARTITION_OFFSET = Long.BYTES;
+  private static final int SAVED_DAY_OFFSET = SAVED_PARTITION_OFFSET + Integer.BYTES;
+  private static final int SAVED_RECORD_OFFSET = SAVED_DAY_OFFSET + Integer.BYTES;
+
+  /** The length of the array that {@link #saveTo} needs. */
+  public static final int SAVED_BYTES = SAVED_RECORD_OFFSET + BatchLayout.MAX_RECORD_BYTES;
+
   static final int BODY_OFFSET = BatchLayout.RECORD_HEADER_BYTES;
 
   private static final int PARTITION_OF_ACCOUNT = -1;
@@ -51,6 +60,25 @@ public abstract sealed class RequestRecord permits CommandRequest {
   public void appendTo(BatchWriter batch) {
     batch.appendRecord(
         type.getCode(), record, BODY_OFFSET, BatchLayout.getRecordLength(record, 0) - BODY_OFFSET);
+  }
+
+  /** Copies the request without allocating, so that another thread can submit it. */
+  public void saveTo(byte[] target) {
+    ByteArrays.putLong(target, 0, account);
+    ByteArrays.putInt(target, SAVED_PARTITION_OFFSET, partition);
+    ByteArrays.putInt(target, SAVED_DAY_OFFSET, tradingDay);
+    System.arraycopy(record.byteArray(), 0, target, SAVED_RECORD_OFFSET, BatchLayout.getRecordLength(record, 0));
+  }
+
+  /** Makes this the request that was saved to {@code source}. It may be submitted, but not amended. */
+  public Request restoreFrom(byte[] source) {
+    account = ByteArrays.getLong(source, 0);
+    partition = ByteArrays.getInt(source, SAVED_PARTITION_OFFSET);
+    tradingDay = ByteArrays.getInt(source, SAVED_DAY_OFFSET);
+    record.putBytes(0, source, SAVED_RECORD_OFFSET, BODY_OFFSET);
+    record.putBytes(0, source, SAVED_RECORD_OFFSET, BatchLayout.getRecordLength(record, 0));
+    type = RecordType.fromCode(BatchLayout.getRecordType(record, 0));
+    return (Request) this;
   }
 
   int selectPartition(int partitionCount) {

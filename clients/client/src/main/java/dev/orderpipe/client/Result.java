@@ -187,7 +187,12 @@ public final class Result {
   }
 
   public Result copy() {
-    Result copy = new Result().reset(reason, partition, tradingDay);
+    return copyTo(new Result());
+  }
+
+  /** Overwrites {@code copy}, which the caller must own, and returns it. It allocates nothing. */
+  public Result copyTo(Result copy) {
+    copy.reset(reason, partition, tradingDay);
     copy.setDecision(sequence, duplicate);
     copy.setAccountState(balance, exposure, openOrderCount, filledExposure);
     copy.setFillTotals(filledQuantity, filledValue);

@@ -8,19 +8,15 @@ import dev.orderpipe.client.SessionRefusedException;
 import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.auth.ClientReloader;
 import dev.orderpipe.gateway.dispatch.Dispatcher;
-import dev.orderpipe.gateway.dispatch.RequestQuota;
+import dev.orderpipe.gateway.fix.FixServer;
+import dev.orderpipe.gateway.fix.FixWorker;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
-import dev.orderpipe.gateway.fix.order.OrderApplication;
-import dev.orderpipe.gateway.fix.session.SessionContext;
 import dev.orderpipe.gateway.fix.store.StoreDirectory;
 import dev.orderpipe.gateway.http.ApiHandler;
 import dev.orderpipe.gateway.http.ApiServer;
 import dev.orderpipe.gateway.monitoring.GatewayMetrics;
 import dev.orderpipe.gateway.net.ConnectionLimit;
 import dev.orderpipe.gateway.net.Endpoint;
-import dev.orderpipe.gateway.net.IoLoop;
-import dev.orderpipe.gateway.net.IoThread;
-import dev.orderpipe.gateway.net.TcpServer;
 import dev.orderpipe.gateway.net.TlsIdentity;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Clock;
@@ -49,8 +45,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A gateway process. The polling thread has the cluster session and all FIX sessions, and other
- * threads make most of the sockets' system calls.
+ * A gateway process. The polling thread has the cluster session, and shares the FIX sessions with one further thread per core.
  */
 public final class GatewayServer implements Closeable {
   /** The FIX front end. */
@@ -72,8 +67,7 @@ public final class GatewayServer implements Closeable {
   private static final Duration TLS_RELOAD_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_IO_THREADS = 8;
 
-  /** The polling thread has other work, so it gets fewer connections than an I/O thread. */
-  private static final int IO_THREAD_WEIGHT = 8;
+  
 
   /**
    * A thread spins only while its waits are this short, when it nearly fills a core anyway. See
@@ -89,7 +83,7 @@ public final class GatewayServer implements Closeable {
   private final Deque<Closeable> resources = new ArrayDeque<>();
 
   private final List<Agent> agents = new ArrayList<>();
-  private final List<IoThread> ioThreads = new ArrayList<>();
+  
   private final GatewayMetrics metrics = new GatewayMetrics();
   private final int coreCount = Runtime.getRuntime().availableProcessors();
   private final Selector selector = Selector.open();
@@ -161,7 +155,7 @@ public final class GatewayServer implements Closeable {
     Agent cycle = new PollingCycle(agents.toArray(Agent[]::new), clock);
     while (dispatcher.findStopCause() == null && !isStopRequested) {
       environment.runCycle(cycle);
-      ioThreads.forEach(IoThread::checkRunning);
+      
     }
     long deadlineNs = clock.getMonotonicNs() + AUDIT_DRAIN_TIMEOUT.toNanos();
     while (dispatcher.hasPendingRejections()
@@ -247,30 +241,11 @@ public final class GatewayServer implements Closeable {
   private void startFix(
       FixSettings fix, ServerSocketChannel listener, Dispatcher dispatcher, ClientReloader clients)
       throws IOException {
-    RequestQuota quota = new RequestQuota(dispatcher);
-    SessionContext sessions =
-        new SessionContext(
-            clock,
-            clients,
-            fix.stores,
-            quota,
-            metrics,
-            diskExecutor,
-            new OrderApplication(dispatcher, fix.fieldPolicy));
-    resources.push(sessions::close);
-    List<IoLoop> loops = new ArrayList<>(List.of(new IoLoop(selector, environment::wakeUp, 1)));
-    for (int index = 1; index < Math.min(coreCount, MAX_IO_THREADS); index++) {
-      IoThread thread = new IoThread("fix-io-" + index, POLLING, IO_THREAD_WEIGHT);
-      resources.push(thread::close);
-      ioThreads.add(thread);
-      loops.add(thread.getLoop());
-    }
-    TcpServer server =
-        new TcpServer(fix.endpoint, listener, loops, limit, sessions::createConnection);
+    var shared = new FixWorker.Shared(dispatcher, environment::wakeUp, clock, clients, fix.stores, fix.fieldPolicy, metrics, diskExecutor, Math.min(coreCount, MAX_IO_THREADS));
+    FixServer server = new FixServer(shared, selector, POLLING, fix.endpoint, listener, limit);
     resources.push(server::close);
-    // Requests, and then reports, are forwarded in the cycle in which they arrive.
+    // Requests are forwarded in the cycle in which they arrive.
     agents.addFirst(server);
-    agents.add(loops.getFirst());
     metrics.addMetric(
         "store_allocation_failures_total",
         "Times that a FIX session's store could not grow.",

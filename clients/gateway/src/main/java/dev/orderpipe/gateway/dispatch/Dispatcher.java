@@ -15,6 +15,7 @@ import dev.orderpipe.protocol.Reason;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -41,18 +42,22 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
 
   private final Environment environment;
   private final Gateway gateway;
-  private final long clusterId;
+  
   private final EventLog log;
   private final RejectionRecorder rejections;
   private int pendingCallCount;
   private volatile @Nullable Reason refusalReason = Reason.UNAVAILABLE;
   private volatile boolean isClosed;
+ private volatile boolean isBacklogged;
+
+  /** It is replaced instead of changed, because other threads read it. */
+  private volatile BitSet unavailablePartitions = new BitSet();
 
   public Dispatcher(Environment environment, ClusterAccess access, GatewaySettings settings)
       throws IOException {
     this.environment = environment;
     log = new EventLog(environment.getClock(), "HTTP requests were refused");
-    clusterId = access.config().clusterId();
+    
     gateway = new Gateway(environment, access, settings, this::onResult);
     rejections = new RejectionRecorder(this::submitRequest, environment.getClock());
   }
@@ -129,12 +134,12 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
 
   @Override
   public boolean isAvailable(int partition) {
-    return gateway.isAvailable(partition);
+    return !unavailablePartitions.get(partition);
   }
 
   @Override
-  public boolean isBacklogged(int partition) {
-    return gateway.isBacklogged(partition);
+  public boolean isBacklogged() {
+ return isBacklogged;
   }
 
   @Override
@@ -143,8 +148,8 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
   }
 
   @Override
-  public long getClusterId() {
-    return clusterId;
+  public long getHistoryId(Result result) {
+ return gateway.getHistoryId(result.getPartition(), result.getSequence());
   }
 
   @Override
@@ -169,8 +174,12 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
     }
     rejections.submitRows(nowNs);
     int workCount = gateway.doWork(nowNs);
-    Reason reason = gateway.findRefusalReason();
-    if (reason != refusalReason) {
+    if (gateway.isBacklogged(0) != isBacklogged) {
+ isBacklogged = gateway.isBacklogged(0);
+ }
+ Reason reason = gateway.findRefusalReason();
+    if (reason != null || refusalReason != null) {
+      publishAvailability();
       refusalReason = reason;
     }
     return workCount;
@@ -188,6 +197,16 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
     refusalReason = Reason.CLOSED;
     refuseCalls();
     gateway.close();
+  }
+
+  private void publishAvailability() {
+    for (int partition = 0; partition < gateway.getPartitionCount(); partition++) {
+      if (gateway.isAvailable(partition) != isAvailable(partition)) {
+        BitSet changed = (BitSet) unavailablePartitions.clone();
+        changed.flip(partition);
+        unavailablePartitions = changed;
+      }
+    }
   }
 
   private void onResult(long tag, Result result) {

@@ -1,5 +1,6 @@
 package dev.orderpipe.gateway.dispatch;
 
+import dev.orderpipe.client.Gateway;
 import dev.orderpipe.client.GatewayRejection;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
@@ -8,7 +9,7 @@ import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
 import org.jspecify.annotations.Nullable;
 
-/** The cluster, as a front end on the polling thread sees it. */
+/** The cluster, as a front end on one thread sees it. The methods other than {@link #submitRequest} and {@link #getHistoryId} are thread-safe. */
 public interface Pipeline {
   /** Receives the result of one request, which is valid only during the call. */
   @FunctionalInterface
@@ -30,12 +31,11 @@ public interface Pipeline {
   /** Returns whether {@code partition} accepts at least cancels. */
   boolean isAvailable(int partition);
 
-  /** See {@link dev.orderpipe.client.Gateway#isBacklogged}. */
-  default boolean isBacklogged(int partition) {
-    return false;
-  }
+  /** Returns the {@link Gateway#isBacklogged} of partition 0, as of the last polling cycle. */
+  boolean isBacklogged();
 
-  long getClusterId();
+  /** Returns the {@link Gateway#getHistoryId} of {@code result}, while a listener receives that. */
+ long getHistoryId(Result result);
 
   int getPartitionCount();
 

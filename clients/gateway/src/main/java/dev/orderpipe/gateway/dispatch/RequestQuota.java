@@ -1,7 +1,7 @@
 package dev.orderpipe.gateway.dispatch;
 
 /**
- * Bounds the gateway's unanswered requests, and divides that bound equally among the sessions that
+ * Bounds one session thread's unanswered requests, and divides that bound equally among the sessions that
  * have any. Each partition has its own part, so a slow one takes nothing from the others. The unit
  * is one request of ordinary length. See journal/gateway-overload.md.
  */
@@ -22,10 +22,11 @@ public final class RequestQuota {
   /** The number of shares that hold at least one unit of the partition. */
   private final int[] holderCountsByPartition;
 
-  public RequestQuota(Pipeline pipeline) {
+  /** Each of the {@code threadCount} session threads has its own part of {@link #MAX_UNITS}. */
+ public RequestQuota(Pipeline pipeline, int threadCount) {
     this.pipeline = pipeline;
     int partitionCount = pipeline.getPartitionCount();
-    maxUnitsPerPartition = Math.max(MAX_UNITS / partitionCount, MIN_UNITS_PER_PARTITION);
+    maxUnitsPerPartition = Math.max(MAX_UNITS / threadCount / partitionCount, MIN_UNITS_PER_PARTITION);
     unitsByPartition = new int[partitionCount];
     holderCountsByPartition = new int[partitionCount];
   }
@@ -81,7 +82,7 @@ public final class RequestQuota {
       long units = heldUnits[0];
       return units >= MIN_BUSY_UNITS
           && units * holderCountsByPartition[0] >= unitsByPartition[0]
-          && pipeline.isBacklogged(0);
+          && pipeline.isBacklogged();
     }
 
     /** A share's first request may exceed the partition's limit, so that no session starves. */

@@ -2,7 +2,7 @@ package dev.orderpipe.gateway.net;
 
 import java.nio.ByteBuffer;
 
-/** Passes bytes from one thread to another. The producer bounds the size. */
+/** Bytes that wait for their consumer. The producer bounds the size. */
 final class ByteQueue {
   /** An empty queue keeps no larger array, so idle connections are small. */
   private static final int MAX_IDLE_CAPACITY = 16 << 10;
@@ -14,13 +14,13 @@ final class ByteQueue {
   private byte[] bytes = NO_BYTES;
 
   private int start;
-  private volatile int size;
+  private int size;
 
   int getSize() {
     return size;
   }
 
-  synchronized void appendBytes(ByteBuffer source) {
+  void appendBytes(ByteBuffer source) {
     int oldSize = size;
     int newSize = oldSize + source.remaining();
     if (start + newSize > bytes.length) {
@@ -35,11 +35,11 @@ final class ByteQueue {
   }
 
   /** Copies the first bytes into {@code target}, as many as fit, and does not remove them. */
-  synchronized void peekBytes(ByteBuffer target) {
+  void peekBytes(ByteBuffer target) {
     target.put(bytes, start, Math.min(size, target.remaining()));
   }
 
-  synchronized void removeBytes(int byteCount) {
+  void removeBytes(int byteCount) {
     int newSize = size - byteCount;
     start = newSize == 0 ? 0 : start + byteCount;
     if (newSize == 0 && bytes.length > MAX_IDLE_CAPACITY) {

@@ -2,7 +2,7 @@ package dev.orderpipe.gateway.net;
 
 import java.nio.ByteBuffer;
 
-/** The logic of one TCP connection, without I/O. All methods run on the polling thread. */
+/** The logic of one TCP connection, without I/O. All methods run on the thread of its {@link IoLoop}. */
 public interface Protocol {
   /** The other end of the connection. */
   interface Peer {
@@ -17,6 +17,14 @@ public interface Protocol {
 
     /** Causes calls of {@link #processInput} and {@link #writeOutput}. Thread-safe. */
     void resumeProtocol();
+
+    /**
+     * Returns true if the connections with {@code keyHash} belong to another thread. This protocol
+     * must then return without output, and one of that thread gets the input that it has not consumed.
+     */
+    default boolean tryMoveConnection(int keyHash) {
+      return false;
+    }
   }
 
   /** Consumes the complete messages of {@code input}, for as long as {@link #isReading}. */

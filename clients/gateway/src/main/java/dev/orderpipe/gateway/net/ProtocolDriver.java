@@ -4,11 +4,12 @@ import dev.orderpipe.gateway.net.TcpConnection.Mode;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Connects a {@link Protocol} to the queues of a {@link TcpConnection}, on the polling thread. */
+/** Connects a {@link Protocol} to the queues of a {@link TcpConnection}, on the thread of its loop. */
 final class ProtocolDriver extends RunQueue.Entry<ProtocolDriver> implements Protocol.Peer {
   private static final Logger LOG = LoggerFactory.getLogger(ProtocolDriver.class);
 
@@ -17,29 +18,35 @@ final class ProtocolDriver extends RunQueue.Entry<ProtocolDriver> implements Pro
 
   private static final int OUTPUT_LIMIT_BYTES = 8 << 10;
 
-  final IoLoop loop;
+  static final int NO_INDEX = -1;
 
-  /** The index in the server's list, or -1 once the socket is closed. */
-  int index;
+  final TcpConnection connection;
+
+  /** The index in the loop's list, or {@link #NO_INDEX} before its first run there and once the socket is closed. */
+  int index = NO_INDEX;
 
   private final TcpServer server;
   private final String address;
-  private final TcpConnection connection;
-  private final Protocol protocol;
+  
   private final ConnectionLimit.Permit permit;
   private volatile @Nullable String evictionCause;
+
+  /** Null until the first run in a loop. */
+  private @Nullable Protocol protocol;
+
+  /** Set if the protocol has asked for another loop in this run. */
+  private @Nullable IoLoop nextLoop;
   private boolean isAuthenticated;
   private boolean isDisconnected;
   private int discardedBytes;
 
   ProtocolDriver(TcpServer server, IoLoop loop, SocketChannel channel, InetSocketAddress remote) {
     this.server = server;
-    this.loop = loop;
+    
     address = remote.toString();
     connection = new TcpConnection(loop, channel, server.endpoint.tls(), this);
-    protocol = server.protocolFactory.apply(this);
+    
     permit = server.limit.addConnection(remote.getAddress(), this::onEviction);
-    connection.scheduleTransfer();
   }
 
   @Override
@@ -47,13 +54,12 @@ final class ProtocolDriver extends RunQueue.Entry<ProtocolDriver> implements Pro
     return address;
   }
 
-  /** Sets {@code isOutputAwaited} before it rereads the size, so that no write is missed. */
+  
   @Override
   public boolean isWritable() {
-    if (connection.output.getSize() >= OUTPUT_LIMIT_BYTES) {
-      connection.isOutputAwaited = true;
-    }
-    return connection.output.getSize() < OUTPUT_LIMIT_BYTES;
+    boolean isFull = connection.output.getSize() >= OUTPUT_LIMIT_BYTES;
+ connection.isOutputAwaited |= isFull;
+ return !isFull;
   }
 
   @Override
@@ -66,15 +72,30 @@ final class ProtocolDriver extends RunQueue.Entry<ProtocolDriver> implements Pro
 
   @Override
   public void resumeProtocol() {
-    server.scheduledDrivers.addEntry(this);
+    connection.loop.scheduledDrivers.addEntry(this);
+  }
+
+  @Override
+  public boolean tryMoveConnection(int keyHash) {
+    IoLoop target = server.selectLoop(keyHash);
+    nextLoop = target == connection.loop ? null : target;
+    return nextLoop != null;
   }
 
   /** Uses {@code buffer} for the input, and returns the number of consumed bytes. */
   int runProtocol(ByteBuffer buffer) {
+    if (protocol == null) {
+      protocol = connection.loop.protocolFactory.apply(this);
+      connection.loop.addDriver(this);
+      connection.scheduleTransfer();
+    }
     String closeCause = connection.closeCause;
     if (closeCause != null) {
       abortConnection(closeCause);
-      server.removeDriver(this);
+      if (index != NO_INDEX) {
+        connection.loop.removeDriver(this);
+        server.socketCount.decrementAndGet();
+      }
     } else if (evictionCause != null) {
       shutDown(evictionCause);
     }
@@ -83,7 +104,11 @@ final class ProtocolDriver extends RunQueue.Entry<ProtocolDriver> implements Pro
     }
     try {
       int byteCount = processInput(buffer);
-      updateState(protocol.writeOutput());
+      if (nextLoop == null) {
+        updateState(getProtocol().writeOutput());
+      } else {
+        moveToLoop(nextLoop);
+      }
       return byteCount;
     } catch (RuntimeException e) {
       LOG.error("cannot serve {}", address, e);
@@ -94,8 +119,8 @@ final class ProtocolDriver extends RunQueue.Entry<ProtocolDriver> implements Pro
 
   void checkTimers() {
     if (!isDisconnected) {
-      protocol.checkTimers();
-      if (protocol.isFinished()) {
+      getProtocol().checkTimers();
+      if (getProtocol().isFinished()) {
         resumeProtocol();
       }
     }
@@ -103,9 +128,21 @@ final class ProtocolDriver extends RunQueue.Entry<ProtocolDriver> implements Pro
 
   void shutDown(String cause) {
     if (!isDisconnected) {
-      protocol.onShutdown(cause);
+      getProtocol().onShutdown(cause);
       abortConnection(cause);
     }
+  }
+
+  private Protocol getProtocol() {
+    return Objects.requireNonNull(protocol);
+  }
+
+  private void moveToLoop(IoLoop target) {
+    connection.loop.removeDriver(this);
+    protocol = null;
+    nextLoop = null;
+    connection.moveToLoop(target);
+    resumeProtocol();
   }
 
   private void onEviction(String cause) {
@@ -114,14 +151,13 @@ final class ProtocolDriver extends RunQueue.Entry<ProtocolDriver> implements Pro
   }
 
   private int processInput(ByteBuffer buffer) {
-    // Read before the input, so that no bytes precede the end unseen.
-    boolean hasInputEnded = connection.hasInputEnded;
+    
     connection.input.peekBytes(buffer.clear());
-    protocol.processInput(buffer.flip());
-    if (protocol.isFinished()) {
+    getProtocol().processInput(buffer.flip());
+    if (getProtocol().isFinished()) {
       discardedBytes += buffer.remaining();
       buffer.position(buffer.limit());
-    } else if (hasInputEnded && protocol.isReading() && !protocol.tryEndInput()) {
+    } else if (connection.hasInputEnded && nextLoop == null && getProtocol().isReading() && !getProtocol().tryEndInput()) {
       abortConnection("the client has closed the connection");
     }
     connection.input.removeBytes(buffer.position());
@@ -132,9 +168,9 @@ final class ProtocolDriver extends RunQueue.Entry<ProtocolDriver> implements Pro
   }
 
   private void updateState(boolean isOutputComplete) {
-    boolean isFinished = protocol.isFinished();
+    boolean isFinished = getProtocol().isFinished();
     // A finished connection can be evicted, so that draining locks no client out.
-    if (isAuthenticated != (protocol.isAuthenticated() && !isFinished)) {
+    if (isAuthenticated != (getProtocol().isAuthenticated() && !isFinished)) {
       isAuthenticated = !isAuthenticated;
       if (isAuthenticated) {
         permit.preventEviction();
@@ -145,7 +181,7 @@ final class ProtocolDriver extends RunQueue.Entry<ProtocolDriver> implements Pro
     if (!isFinished) {
       return;
     }
-    if (!protocol.isDraining() || discardedBytes > MAX_DISCARDED_BYTES) {
+    if (!getProtocol().isDraining() || discardedBytes > MAX_DISCARDED_BYTES) {
       abortConnection("the gateway has closed the connection");
     } else if (isOutputComplete && connection.mode == Mode.OPEN) {
       connection.mode = Mode.FINISH;
@@ -156,7 +192,7 @@ final class ProtocolDriver extends RunQueue.Entry<ProtocolDriver> implements Pro
   private void abortConnection(String cause) {
     if (!isDisconnected) {
       isDisconnected = true;
-      protocol.onDisconnect(cause);
+      getProtocol().onDisconnect(cause);
       permit.release();
       connection.mode = Mode.ABORT;
       connection.scheduleTransfer();

@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
  * The entries that have work for one thread, oldest first and each at most once. Any thread may add
  * to it. The entries are its nodes, so it allocates nothing.
  */
-final class RunQueue<T extends RunQueue.Entry<T>> {
-  /** An element of one queue. */
-  abstract static class Entry<T> {
+public final class RunQueue<T extends RunQueue.Entry<T>> {
+  /** An element of at most one queue at a time. */
+ public abstract static class Entry<T> {
     volatile int isQueued;
     @Nullable T nextEntry;
   }
@@ -28,11 +28,11 @@ final class RunQueue<T extends RunQueue.Entry<T>> {
   private @Nullable T takenEntries;
 
   /** {@code wakeUpAction} must cause calls of {@link #pollEntry} until one returns null. */
-  RunQueue(Runnable wakeUpAction) {
+  public RunQueue(Runnable wakeUpAction) {
     this.wakeUpAction = wakeUpAction;
   }
 
-  void addEntry(T entry) {
+  public void addEntry(T entry) {
     if (entry.isQueued != 0 || !IS_QUEUED.compareAndSet(entry, 0, 1)) {
       return;
     }
@@ -46,7 +46,7 @@ final class RunQueue<T extends RunQueue.Entry<T>> {
     }
   }
 
-  @Nullable T pollEntry() {
+  public @Nullable T pollEntry() {
     if (takenEntries == null && addedEntries.get() != null) {
       for (T entry = addedEntries.getAndSet(null); entry != null; ) {
         T older = entry.nextEntry;

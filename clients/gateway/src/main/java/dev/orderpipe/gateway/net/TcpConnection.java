@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves bytes between one socket and two queues, on the thread of its {@link IoLoop}. A {@link
- * ProtocolDriver} is at the queues' other ends, and uses only the volatile and final fields.
+ * ProtocolDriver} is at the queues' other ends.
  */
 final class TcpConnection extends RunQueue.Entry<TcpConnection> implements Runnable {
   /** What the driver asks for. It only moves forward. */
@@ -34,20 +34,21 @@ final class TcpConnection extends RunQueue.Entry<TcpConnection> implements Runna
   final ByteQueue input = new ByteQueue();
   final ByteQueue output = new ByteQueue();
 
-  volatile Mode mode = Mode.OPEN;
+  Mode mode = Mode.OPEN;
 
   /**
    * Set while {@link #input} is full. The driver then schedules a transfer after it removes some.
    */
-  volatile boolean isInputBlocked;
+  boolean isInputBlocked;
 
   /** Set by the driver, to be resumed after the next write. */
-  volatile boolean isOutputAwaited;
+  boolean isOutputAwaited;
 
-  volatile boolean hasInputEnded;
-  volatile @Nullable String closeCause;
+  boolean hasInputEnded;
+  @Nullable String closeCause;
 
-  private final IoLoop loop;
+  /** Only its thread uses this connection and its driver. A write of it hands both over. */
+ volatile IoLoop loop;
   private final SocketChannel channel;
   private final ByteStream stream;
   private final Protocol.Peer driver;
@@ -68,13 +69,22 @@ final class TcpConnection extends RunQueue.Entry<TcpConnection> implements Runna
             : new TlsStream(
                 new PlainStream(channel),
                 tls.createEngine(),
-                loop.tlsRecords,
+                
                 this::scheduleTransfer);
   }
 
   /** Thread-safe. */
   void scheduleTransfer() {
     loop.scheduledConnections.addEntry(this);
+  }
+
+  /** The calling thread must not use this connection or its driver afterwards. */
+  void moveToLoop(IoLoop target) {
+    if (key != null) {
+      key.cancel();
+      key = null;
+    }
+    loop = target;
   }
 
   /** The selector has found the socket ready. */
@@ -90,15 +100,14 @@ final class TcpConnection extends RunQueue.Entry<TcpConnection> implements Runna
       return;
     }
     try {
-      // Read before the output, so that no byte that was queued before a change is omitted.
-      Mode currentMode = mode;
+      
       if (isReadable && !hasInputEnded && !stream.isBusy() && checkInputRoom()) {
         receiveInput();
       }
       if (!stream.isBusy()) {
-        sendOutput(currentMode);
+        sendOutput();
       }
-      if (currentMode == Mode.ABORT || (hasInputEnded && hasOutputEnded)) {
+      if (mode == Mode.ABORT || (hasInputEnded && hasOutputEnded)) {
         closeSocket("the gateway has closed the connection");
       } else {
         selectOperations();
@@ -111,16 +120,9 @@ final class TcpConnection extends RunQueue.Entry<TcpConnection> implements Runna
     }
   }
 
-  /** Sets {@link #isInputBlocked} before it rereads the size, so that no removal is missed. */
   private boolean checkInputRoom() {
-    if (input.getSize() >= INPUT_LIMIT_BYTES) {
-      isInputBlocked = true;
-    }
-    boolean hasRoom = input.getSize() < INPUT_LIMIT_BYTES;
-    if (hasRoom && isInputBlocked) {
-      isInputBlocked = false;
-    }
-    return hasRoom;
+    isInputBlocked = input.getSize() >= INPUT_LIMIT_BYTES;
+    return !isInputBlocked;
   }
 
   private void receiveInput() throws IOException {
@@ -136,7 +138,7 @@ final class TcpConnection extends RunQueue.Entry<TcpConnection> implements Runna
     }
   }
 
-  private void sendOutput(Mode currentMode) throws IOException {
+  private void sendOutput() throws IOException {
     if (hasOutputEnded) {
       return;
     }
@@ -154,7 +156,7 @@ final class TcpConnection extends RunQueue.Entry<TcpConnection> implements Runna
     }
     if (!isWriteBlocked && output.getSize() > 0) {
       scheduleTransfer();
-    } else if (!isWriteBlocked && currentMode != Mode.OPEN) {
+    } else if (!isWriteBlocked && mode != Mode.OPEN) {
       isWriteBlocked = !stream.finishOutput();
       hasOutputEnded = !isWriteBlocked;
       if (hasOutputEnded) {

@@ -13,12 +13,14 @@ import javax.net.ssl.SSLException;
 final class TlsStream implements ByteStream {
   static final int MAX_RECORD_BYTES = 20 << 10;
 
+  /** Its content never outlives one call, and a stream can move to another thread. */
+  private static final ThreadLocal<ByteBuffer> RECORDS = ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(MAX_RECORD_BYTES));
+
   // What is left over between calls, which is usually nothing.
   private final ByteQueue receivedRecords = new ByteQueue();
   private final ByteQueue unsentRecord = new ByteQueue();
 
-  /** Shared by the streams of one thread. It has {@link #MAX_RECORD_BYTES}. */
-  private final ByteBuffer records;
+  
 
   private final ByteStream socket;
   private final SSLEngine engine;
@@ -26,9 +28,9 @@ final class TlsStream implements ByteStream {
   private volatile boolean isBusy;
 
   /** {@code taskListener} is called, on any thread, when the stream has ceased to be busy. */
-  TlsStream(ByteStream socket, SSLEngine engine, ByteBuffer records, Runnable taskListener) {
+  TlsStream(ByteStream socket, SSLEngine engine, Runnable taskListener) {
     this.socket = socket;
-    this.records = records;
+    
     this.taskListener = taskListener;
     this.engine = engine;
   }
@@ -40,10 +42,11 @@ final class TlsStream implements ByteStream {
 
   @Override
   public boolean readBytes(ByteBuffer target) throws IOException {
-    int bufferedBytes = receivedRecords.getSize();
+    ByteBuffer records = RECORDS.get();
+ int bufferedBytes = receivedRecords.getSize();
     receivedRecords.peekBytes(records.clear());
     // Buffered records come first, because the end of the stream may follow them.
-    boolean hasProgress = (bufferedBytes > 0 || isHandshaking()) && decryptRecords(target);
+    boolean hasProgress = (bufferedBytes > 0 || isHandshaking()) && decryptRecords(records, target);
     if (!hasProgress) {
       if (engine.isInboundDone()) {
         throw new EOFException("the client has closed the TLS session");
@@ -52,7 +55,7 @@ final class TlsStream implements ByteStream {
         throw new SSLException("cannot decrypt a record within " + MAX_RECORD_BYTES + " bytes");
       }
       socket.readBytes(records);
-      hasProgress = decryptRecords(target);
+      hasProgress = decryptRecords(records, target);
     }
     receivedRecords.removeBytes(bufferedBytes);
     receivedRecords.appendBytes(records.flip());
@@ -62,7 +65,8 @@ final class TlsStream implements ByteStream {
 
   @Override
   public boolean writeBytes(ByteBuffer source) throws IOException {
-    if (unsentRecord.getSize() > 0) {
+    ByteBuffer records = RECORDS.get();
+ if (unsentRecord.getSize() > 0) {
       unsentRecord.peekBytes(records.clear());
       socket.writeBytes(records.flip());
       unsentRecord.removeBytes(records.position());
@@ -94,7 +98,7 @@ final class TlsStream implements ByteStream {
   }
 
   /** Returns whether a record was consumed, or the handshake has a step that needs no input. */
-  private boolean decryptRecords(ByteBuffer target) throws SSLException {
+  private boolean decryptRecords(ByteBuffer records, ByteBuffer target) throws SSLException {
     records.flip();
     SSLEngineResult result;
     do {

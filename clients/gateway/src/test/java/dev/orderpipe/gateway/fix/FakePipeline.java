@@ -37,6 +37,7 @@ final class FakePipeline implements Pipeline {
   Reason refusal;
   boolean backlogged;
   int partitionCount = 1;
+ long historyId = 0xab;
 
   /** A partition to which the test submits nothing, or -1. */
   int unavailablePartition = -1;
@@ -100,7 +101,7 @@ final class FakePipeline implements Pipeline {
   }
 
   @Override
-  public boolean isBacklogged(int partition) {
+  public boolean isBacklogged() {
     return backlogged;
   }
 
@@ -110,8 +111,8 @@ final class FakePipeline implements Pipeline {
   }
 
   @Override
-  public long getClusterId() {
-    return 0xab;
+  public long getHistoryId(Result result) {
+    return historyId;
   }
 
   @Override

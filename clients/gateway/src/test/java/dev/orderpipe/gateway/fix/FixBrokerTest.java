@@ -87,6 +87,17 @@ class FixBrokerTest {
   }
 
   @Test
+  void anExecIdDiffersAfterADataLossThatReusesItsSequenceNumber() {
+    connection.sendMessage('D', 2, ORDER);
+    pipeline.acceptCall();
+    connection.expectMessage("17=0-7-00000000000000ab");
+    pipeline.historyId = -1;
+    connection.sendMessage('D', 3, ORDER);
+    pipeline.acceptCall();
+    connection.expectMessage("17=0-7-ffffffffffffffff");
+  }
+
+  @Test
   void aPendingReplaceStatesTheEarlierTerms() {
     connection.sendMessage('G', 2, REPLACE);
     assertSubmitted(

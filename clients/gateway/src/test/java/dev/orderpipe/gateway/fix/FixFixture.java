@@ -66,7 +66,7 @@ final class FixFixture implements Clock {
             this,
             reloader,
             this::openStore,
-            new RequestQuota(pipeline),
+            new RequestQuota(pipeline, /* threadCount= */ 1),
             metrics,
             Runnable::run,
             new OrderApplication(pipeline, policy));

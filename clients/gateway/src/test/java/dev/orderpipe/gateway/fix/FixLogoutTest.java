@@ -55,14 +55,13 @@ class FixLogoutTest {
     selector = Selector.open();
     InetAddress host = InetAddress.getLoopbackAddress();
     Endpoint endpoint = new Endpoint(new InetSocketAddress(host, 0), null);
-    loop = new IoLoop(selector, () -> {}, 1);
+    loop = new IoLoop(selector, () -> {}, 1, peer -> protocol = fixture.createProtocol(peer));
     server =
         new TcpServer(
             endpoint,
             endpoint.openListener(),
             List.of(loop),
-            new ConnectionLimit(10, fixture),
-            peer -> protocol = fixture.createProtocol(peer));
+            new ConnectionLimit(10, fixture));
     client = SocketChannel.open().setOption(StandardSocketOptions.SO_RCVBUF, 128 << 10);
     client.connect(new InetSocketAddress(host, server.getPort()));
     client.setOption(StandardSocketOptions.TCP_NODELAY, true).configureBlocking(false);
@@ -73,6 +72,7 @@ class FixLogoutTest {
   void closeSockets() throws IOException {
     client.close();
     server.close();
+ loop.shutDown("the test has ended");
     selector.close();
   }
 

@@ -16,10 +16,14 @@ import java.nio.file.Path;
 import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -28,12 +32,16 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Echoes through two I/O threads, with full queues in both directions. A lost wake-up hangs it. */
+/** Echoes on three threads, between which the connections move, with full queues in both directions. A lost wake-up hangs it. */
 @Timeout(120)
 class TcpServerTest {
   private static final int CLIENT_COUNT = 8;
   private static final int BYTES_PER_CLIENT = 6 << 20;
   private static final String PASSWORD = "password";
+  private static final int KEY_COUNT = 3;
+
+  private final Map<Integer, Set<Thread>> threadsByKey = new ConcurrentHashMap<>();
+  private final AtomicInteger moveCount = new AtomicInteger();
 
   @ParameterizedTest
   @ValueSource(strings = {"", "TLSv1.2", "TLSv1.3"})
@@ -46,14 +54,17 @@ class TcpServerTest {
         new Endpoint(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls);
     ConnectionLimit limit = new ConnectionLimit(CLIENT_COUNT, new SystemClock());
     Selector selector = Selector.open();
+ Selector secondSelector = Selector.open();
+ Selector thirdSelector = Selector.open();
     try (ExecutorService clients = Executors.newCachedThreadPool();
         SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE, selector);
-        IoThread first = new IoThread("first", PollingSettings.PORTABLE, 1);
-        IoThread second = new IoThread("second", PollingSettings.PORTABLE, 1)) {
-      IoLoop ownLoop = new IoLoop(selector, environment::wakeUp, 1);
-      List<IoLoop> loops = List.of(ownLoop, first.getLoop(), second.getLoop());
-      try (TcpServer server =
-          new TcpServer(endpoint, endpoint.openListener(), loops, limit, Echo::new)) {
+        SystemEnvironment second = new SystemEnvironment(PollingSettings.PORTABLE, secondSelector);
+        SystemEnvironment third = new SystemEnvironment(PollingSettings.PORTABLE, thirdSelector)) {
+      IoLoop ownLoop = new IoLoop(selector, environment::wakeUp, 1, Echo::new);
+      IoLoop secondLoop = new IoLoop(secondSelector, second::wakeUp, 1, Echo::new);
+      IoLoop thirdLoop = new IoLoop(thirdSelector, third::wakeUp, 1, Echo::new);
+      List<Future<?>> threads = List.of(clients.submit(() -> second.run(secondLoop)), clients.submit(() -> third.run(thirdLoop)));
+      try (TcpServer server = new TcpServer(endpoint, endpoint.openListener(), List.of(ownLoop, secondLoop, thirdLoop), limit)) {
         List<Future<?>> results = new ArrayList<>();
         for (int seed = 0; seed < CLIENT_COUNT; seed++) {
           SplittableRandom random = new SplittableRandom(seed);
@@ -62,15 +73,21 @@ class TcpServerTest {
         }
         while ((limit.getCount() > 0 || !results.stream().allMatch(Future::isDone))
             && !Thread.currentThread().isInterrupted()) {
-          if (ownLoop.doWork(0) == 0) {
-            environment.runCycle(server);
-          }
+          environment.runCycle(ownLoop);
         }
         for (Future<?> result : results) {
           result.get();
         }
+      } finally {
+        second.stop();
+        third.stop();
+        for (Future<?> thread : threads) {
+          thread.get();
+        }
       }
     }
+    assertThat(threadsByKey.values()).allMatch(names -> names.size() == 1);
+    assertThat(moveCount.get()).isPositive();
   }
 
   private static Void exchangeBytes(
@@ -126,10 +143,26 @@ class TcpServerTest {
     return context.getSocketFactory();
   }
 
-  /** Its timer does nothing, so only the queues' signals make it progress. */
-  private record Echo(Peer peer) implements Protocol {
+  /** Its timer does nothing, so only the queues' signals make it progress. The first byte is its key. */
+  private final class Echo implements Protocol {
+    private final Peer peer;
+    private boolean hasKey;
+
+    Echo(Peer peer) {
+      this.peer = peer;
+    }
+
     @Override
     public void processInput(ByteBuffer input) {
+      if (!hasKey && input.hasRemaining()) {
+        int key = Math.floorMod(input.get(input.position()), KEY_COUNT);
+        if (peer.tryMoveConnection(key)) {
+          moveCount.incrementAndGet();
+          return;
+        }
+        hasKey = true;
+        threadsByKey.computeIfAbsent(key, _ -> ConcurrentHashMap.newKeySet()).add(Thread.currentThread());
+      }
       if (peer.isWritable()) {
         peer.sendBytes(input);
       }

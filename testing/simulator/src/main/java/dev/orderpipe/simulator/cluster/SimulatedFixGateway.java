@@ -63,7 +63,7 @@ final class SimulatedFixGateway implements Protocol.Peer {
                         (_, _) -> true,
                         /* crashCount= */ 0,
                         /* nameHash= */ 0),
-                new RequestQuota(dispatcher),
+                new RequestQuota(dispatcher, /* threadCount= */ 1),
                 new GatewayMetrics(),
                 Runnable::run,
                 application)

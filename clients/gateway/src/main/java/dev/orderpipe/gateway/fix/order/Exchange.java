@@ -144,6 +144,7 @@ final class Exchange {
     answer.wasTransmitted = result.getOutcome() != Outcome.REFUSED;
     answer.mayBeLogged = Pipeline.mayBeLogged(result.getReason());
     answer.setResult(result);
+ answer.historyId = pipeline.getHistoryId(result);
     if (request.type.changesOrder() && answer.isAccepted() && !answer.isDuplicate) {
       answer.setChangedOrder(result);
     }

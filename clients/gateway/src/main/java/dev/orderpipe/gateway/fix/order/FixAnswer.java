@@ -22,6 +22,9 @@ final class FixAnswer {
   long sequence;
   boolean isDuplicate;
 
+  /** A restore or a promotion reuses sequence numbers, but with another history ID. */
+  long historyId;
+
   /** The order that the request is about, if a status query has found it. */
   @Nullable OrderState order;
 

@@ -32,7 +32,7 @@ public final class OrderApplication implements Application {
   public OrderApplication(Pipeline pipeline, FieldPolicy policy) {
     this.pipeline = pipeline;
     this.policy = policy;
-    reports = new ReportWriter(pipeline.getClusterId());
+    reports = new ReportWriter();
   }
 
   @Override

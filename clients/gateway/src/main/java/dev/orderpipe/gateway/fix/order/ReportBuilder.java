@@ -32,16 +32,16 @@ final class ReportBuilder {
   /** FIX requires the quantities, so Text(58) names those whose 0 is only a placeholder. */
   private final FieldValue placeholderNames = new FieldValue();
 
-  /** A restored cluster reuses sequence numbers, but has a new ID. */
-  private final FieldValue execIdSuffix;
+  /** The text of {@link #suffixHistoryId}, or empty before the first decision. */
+ private final FieldValue execIdSuffix = new FieldValue();
+
+ private long suffixHistoryId;
 
   private @Nullable SessionOutput output;
   private @Nullable PendingRequest pending;
   private @Nullable MessageWriter message;
 
-  ReportBuilder(long clusterId) {
-    execIdSuffix = new FieldValue().appendText("-%016x".formatted(clusterId));
-  }
+  
 
   void setRequest(PendingRequest pending, SessionOutput output) {
     this.output = output;
@@ -95,6 +95,10 @@ final class ReportBuilder {
   void addExecId(FixAnswer answer) {
     scratchText.clear();
     boolean isDecision = answer.error == null && answer.pendingText == null;
+    if (isDecision && (execIdSuffix.isEmpty() || answer.historyId != suffixHistoryId)) {
+      suffixHistoryId = answer.historyId;
+      execIdSuffix.clear().appendText("-%016x".formatted(suffixHistoryId));
+    }
     getFields()
         .addText(
             FIX44Tags.ExecID,

@@ -25,11 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class ReportWriter {
   private static final FieldValue ZERO = new FieldValue().appendNumber(0);
 
-  private final ReportBuilder report;
-
-  ReportWriter(long clusterId) {
-    report = new ReportBuilder(clusterId);
-  }
+  private final ReportBuilder report = new ReportBuilder();
 
   void sendUnsupportedType(InboundMessage message, PendingRequest pending, SessionOutput output) {
     report.setRequest(pending, output);

@@ -1,5 +1,6 @@
 package dev.orderpipe.gateway.fix.session;
 
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import dev.orderpipe.gateway.fix.codec.FieldException;
 import dev.orderpipe.gateway.fix.codec.FramingException;
 import dev.orderpipe.gateway.fix.codec.InboundMessage;
@@ -12,14 +13,16 @@ import org.jspecify.annotations.Nullable;
 /** One FIX connection. Its first message starts a logon, and all others go to its own session. */
 final class FixProtocol implements Protocol {
   private final SessionContext context;
-  private final Transmitter transmitter;
+  private final Peer peer;
+ private final Transmitter transmitter;
   private final long logonDeadlineNs;
   private @Nullable PendingLogon logon;
   private @Nullable Session session;
 
   FixProtocol(SessionContext context, Peer peer) {
     this.context = context;
-    transmitter = new Transmitter(context, peer);
+    this.peer = peer;
+ transmitter = new Transmitter(context, peer);
     logonDeadlineNs = context.clock.getMonotonicNs() + Endpoint.READ_TIMEOUT.toNanos();
   }
 
@@ -115,6 +118,11 @@ final class FixProtocol implements Protocol {
         session.onMessage(message, input, start);
       }
     } else if (status == Status.COMPLETE) {
+      // One thread has all connections of a client, so its session and its store need no lock.
+      if (peer.tryMoveConnection(message.getValue(FIX44Tags.SenderCompID).toString().hashCode())) {
+        input.position(start);
+        return false;
+      }
       logon = new PendingLogon(context, transmitter, message);
     } else {
       transmitter.logOut(

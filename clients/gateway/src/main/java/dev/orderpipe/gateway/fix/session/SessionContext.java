@@ -25,7 +25,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 
-/** What the sessions of one polling thread share. */
+/** What the sessions of one thread share. */
 public final class SessionContext {
   /** The CompID of every gateway. */
   public static final String GATEWAY_COMP_ID = "ORDERPIPE";
@@ -94,10 +94,7 @@ public final class SessionContext {
     return new FixProtocol(this, peer);
   }
 
-  /** Stores nothing further, so the clients will resend their unanswered requests. */
-  public void close() {
-    sessionsByClient.values().forEach(state -> state.output.close());
-  }
+  
 
   /** Blocking and thread-safe. */
   SessionStore loadStore(String clientName) {

@@ -55,7 +55,7 @@ public final class SessionOutput {
     }
   }
 
-  /** Returns whether the client has reset its sequence numbers, or the gateway is stopping. */
+  /** Returns whether the client has reset its sequence numbers. */
   public boolean isClosed() {
     return isClosed;
   }

@@ -58,7 +58,12 @@ final class AcceptingPipeline implements Pipeline {
   }
 
   @Override
-  public long getClusterId() {
+ public boolean isBacklogged() {
+ return false;
+ }
+
+ @Override
+ public long getHistoryId(Result result) {
     return 0;
   }
 

@@ -4,18 +4,16 @@ import dev.orderpipe.gateway.auth.AccountSet;
 import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.auth.ClientReloader;
 import dev.orderpipe.gateway.auth.Permissions;
-import dev.orderpipe.gateway.dispatch.RequestQuota;
+import dev.orderpipe.gateway.fix.FixServer;
+import dev.orderpipe.gateway.fix.FixWorker;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
-import dev.orderpipe.gateway.fix.order.OrderApplication;
-import dev.orderpipe.gateway.fix.session.SessionContext;
 import dev.orderpipe.gateway.fix.store.StoreDirectory;
 import dev.orderpipe.gateway.monitoring.GatewayMetrics;
 import dev.orderpipe.gateway.net.ConnectionLimit;
 import dev.orderpipe.gateway.net.Endpoint;
-import dev.orderpipe.gateway.net.IoLoop;
-import dev.orderpipe.gateway.net.TcpServer;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.system.SystemClock;
+import dev.orderpipe.io.system.scheduling.PollingSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -23,7 +21,6 @@ import java.nio.channels.Selector;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Set;
 
 /**
@@ -49,29 +46,15 @@ public final class FixWarmUp {
     Clock clock = new SystemClock();
     AcceptingPipeline pipeline = new AcceptingPipeline(Instant.now());
     StoreDirectory stores = new StoreDirectory(scratchDirectory.resolve("stores"), STORE_BYTES);
-    SessionContext sessions =
-        new SessionContext(
-            clock,
-            new ClientReloader(clients, clock),
-            stores,
-            new RequestQuota(pipeline),
-            new GatewayMetrics(),
-            Runnable::run,
-            new OrderApplication(pipeline, policy));
+    var shared = new FixWorker.Shared(pipeline, () -> {}, clock, new ClientReloader(clients, clock), stores, policy, new GatewayMetrics(), Runnable::run, /* workerCount= */ 1);
     Endpoint endpoint =
         new Endpoint(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
     Selector selector = Selector.open();
-    IoLoop loop = new IoLoop(selector, () -> {}, 1);
+    
     ConnectionLimit limit = new ConnectionLimit(SESSION_COUNT, clock);
     try (stores;
         selector;
-        TcpServer server =
-            new TcpServer(
-                endpoint,
-                endpoint.openListener(),
-                List.of(loop),
-                limit,
-                sessions::createConnection)) {
+        FixServer server = new FixServer(shared, selector, PollingSettings.PORTABLE, endpoint, endpoint.openListener(), limit)) {
       for (int index = 0; index < SESSION_COUNT; index++) {
         long endNs = clock.getMonotonicNs() + duration.toNanos() / SESSION_COUNT;
         try (WarmUpClient client = new WarmUpClient(server.getPort(), password, clock)) {
@@ -80,7 +63,7 @@ public final class FixWarmUp {
             selector.selectNow(key -> ((Runnable) key.attachment()).run());
             server.doWork(clock.getMonotonicNs());
             pipeline.acceptRequests();
-            loop.doWork(clock.getMonotonicNs());
+            server.doWork(clock.getMonotonicNs());
           }
         }
       }

@@ -67,10 +67,13 @@ public abstract sealed class RequestRecord permits CommandRequest {
     ByteArrays.putLong(target, 0, account);
     ByteArrays.putInt(target, SAVED_PARTITION_OFFSET, partition);
     ByteArrays.putInt(target, SAVED_DAY_OFFSET, tradingDay);
-    System.arraycopy(record.byteArray(), 0, target, SAVED_RECORD_OFFSET, BatchLayout.getRecordLength(record, 0));
+    System.arraycopy(
+        record.byteArray(), 0, target, SAVED_RECORD_OFFSET, BatchLayout.getRecordLength(record, 0));
   }
 
-  /** Makes this the request that was saved to {@code source}. It may be submitted, but not amended. */
+  /**
+   * Makes this the request that was saved to {@code source}. It may be submitted, but not amended.
+   */
   public Request restoreFrom(byte[] source) {
     account = ByteArrays.getLong(source, 0);
     partition = ByteArrays.getInt(source, SAVED_PARTITION_OFFSET);

@@ -45,7 +45,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A gateway process. The polling thread has the cluster session, and shares the FIX sessions with one further thread per core.
+ * A gateway process. The polling thread has the cluster session, and shares the FIX sessions with
+ * one further thread per core.
  */
 public final class GatewayServer implements Closeable {
   /** The FIX front end. */
@@ -67,8 +68,6 @@ public final class GatewayServer implements Closeable {
   private static final Duration TLS_RELOAD_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_IO_THREADS = 8;
 
-  
-
   /**
    * A thread spins only while its waits are this short, when it nearly fills a core anyway. See
    * journal/fix-engine.md.
@@ -83,7 +82,7 @@ public final class GatewayServer implements Closeable {
   private final Deque<Closeable> resources = new ArrayDeque<>();
 
   private final List<Agent> agents = new ArrayList<>();
-  
+
   private final GatewayMetrics metrics = new GatewayMetrics();
   private final int coreCount = Runtime.getRuntime().availableProcessors();
   private final Selector selector = Selector.open();
@@ -155,7 +154,6 @@ public final class GatewayServer implements Closeable {
     Agent cycle = new PollingCycle(agents.toArray(Agent[]::new), clock);
     while (dispatcher.findStopCause() == null && !isStopRequested) {
       environment.runCycle(cycle);
-      
     }
     long deadlineNs = clock.getMonotonicNs() + AUDIT_DRAIN_TIMEOUT.toNanos();
     while (dispatcher.hasPendingRejections()
@@ -241,7 +239,17 @@ public final class GatewayServer implements Closeable {
   private void startFix(
       FixSettings fix, ServerSocketChannel listener, Dispatcher dispatcher, ClientReloader clients)
       throws IOException {
-    var shared = new FixWorker.Shared(dispatcher, environment::wakeUp, clock, clients, fix.stores, fix.fieldPolicy, metrics, diskExecutor, Math.min(coreCount, MAX_IO_THREADS));
+    var shared =
+        new FixWorker.Shared(
+            dispatcher,
+            environment::wakeUp,
+            clock,
+            clients,
+            fix.stores,
+            fix.fieldPolicy,
+            metrics,
+            diskExecutor,
+            Math.min(coreCount, MAX_IO_THREADS));
     FixServer server = new FixServer(shared, selector, POLLING, fix.endpoint, listener, limit);
     resources.push(server::close);
     // Requests are forwarded in the cycle in which they arrive.

@@ -42,13 +42,13 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
 
   private final Environment environment;
   private final Gateway gateway;
-  
+
   private final EventLog log;
   private final RejectionRecorder rejections;
   private int pendingCallCount;
   private volatile @Nullable Reason refusalReason = Reason.UNAVAILABLE;
   private volatile boolean isClosed;
- private volatile boolean isBacklogged;
+  private volatile boolean isBacklogged;
 
   /** It is replaced instead of changed, because other threads read it. */
   private volatile BitSet unavailablePartitions = new BitSet();
@@ -57,7 +57,7 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
       throws IOException {
     this.environment = environment;
     log = new EventLog(environment.getClock(), "HTTP requests were refused");
-    
+
     gateway = new Gateway(environment, access, settings, this::onResult);
     rejections = new RejectionRecorder(this::submitRequest, environment.getClock());
   }
@@ -139,7 +139,7 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
 
   @Override
   public boolean isBacklogged() {
- return isBacklogged;
+    return isBacklogged;
   }
 
   @Override
@@ -149,7 +149,7 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
 
   @Override
   public long getHistoryId(Result result) {
- return gateway.getHistoryId(result.getPartition(), result.getSequence());
+    return gateway.getHistoryId(result.getPartition(), result.getSequence());
   }
 
   @Override
@@ -175,9 +175,9 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
     rejections.submitRows(nowNs);
     int workCount = gateway.doWork(nowNs);
     if (gateway.isBacklogged(0) != isBacklogged) {
- isBacklogged = gateway.isBacklogged(0);
- }
- Reason reason = gateway.findRefusalReason();
+      isBacklogged = gateway.isBacklogged(0);
+    }
+    Reason reason = gateway.findRefusalReason();
     if (reason != null || refusalReason != null) {
       publishAvailability();
       refusalReason = reason;

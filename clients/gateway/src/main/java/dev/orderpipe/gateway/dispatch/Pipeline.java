@@ -9,7 +9,10 @@ import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
 import org.jspecify.annotations.Nullable;
 
-/** The cluster, as a front end on one thread sees it. The methods other than {@link #submitRequest} and {@link #getHistoryId} are thread-safe. */
+/**
+ * The cluster, as a front end on one thread sees it. The methods other than {@link #submitRequest}
+ * and {@link #getHistoryId} are thread-safe.
+ */
 public interface Pipeline {
   /** Receives the result of one request, which is valid only during the call. */
   @FunctionalInterface
@@ -35,7 +38,7 @@ public interface Pipeline {
   boolean isBacklogged();
 
   /** Returns the {@link Gateway#getHistoryId} of {@code result}, while a listener receives that. */
- long getHistoryId(Result result);
+  long getHistoryId(Result result);
 
   int getPartitionCount();
 

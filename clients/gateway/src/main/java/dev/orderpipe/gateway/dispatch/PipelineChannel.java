@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster, as one session thread sees it. Its requests pass to the polling thread, and their
- * results back, each in their order. Even a refusal arrives as a result. It allocates only while the
- * number of unanswered requests grows, which {@link RequestQuota} bounds.
+ * results back, each in their order. Even a refusal arrives as a result. It allocates only while
+ * the number of unanswered requests grows, which {@link RequestQuota} bounds.
  */
 public final class PipelineChannel implements Pipeline {
   /** It belongs to the thread that has last taken it from a queue. */
@@ -22,12 +22,12 @@ public final class PipelineChannel implements Pipeline {
     final byte[] savedRequest = new byte[Request.SAVED_BYTES];
     final Result result = createRefusal(Reason.CLOSED);
     @Nullable Listener listener;
- long historyId;
+    long historyId;
 
     @Override
     public void onResult(Result clusterResult) {
       clusterResult.copyTo(result);
- historyId = cluster.getHistoryId(clusterResult);
+      historyId = cluster.getHistoryId(clusterResult);
       answeredCalls.addEntry(this);
     }
   }
@@ -37,14 +37,18 @@ public final class PipelineChannel implements Pipeline {
   private final RunQueue<Call> answeredCalls;
 
   // These belong to the session thread.
- private final Deque<Call> idleCalls = new ArrayDeque<>();
- private long deliveredHistoryId;
+  private final Deque<Call> idleCalls = new ArrayDeque<>();
+  private long deliveredHistoryId;
 
   /** Belongs to the polling thread. */
   private final Request forwardedRequest = new Request();
 
-  /** The two actions must be thread-safe, and cause calls of {@link #forwardRequests} and {@link #deliverResults}. */
-  public PipelineChannel(Pipeline cluster, Runnable wakeUpPollingThread, Runnable wakeUpSessionThread) {
+  /**
+   * The two actions must be thread-safe, and cause calls of {@link #forwardRequests} and {@link
+   * #deliverResults}.
+   */
+  public PipelineChannel(
+      Pipeline cluster, Runnable wakeUpPollingThread, Runnable wakeUpSessionThread) {
     this.cluster = cluster;
     submittedCalls = new RunQueue<>(wakeUpPollingThread);
     answeredCalls = new RunQueue<>(wakeUpSessionThread);
@@ -68,7 +72,7 @@ public final class PipelineChannel implements Pipeline {
     for (Call call; (call = answeredCalls.pollEntry()) != null; count++) {
       Listener listener = Objects.requireNonNull(call.listener);
       call.listener = null;
- deliveredHistoryId = call.historyId;
+      deliveredHistoryId = call.historyId;
       listener.onResult(call.result);
       idleCalls.push(call);
     }
@@ -95,12 +99,12 @@ public final class PipelineChannel implements Pipeline {
   }
 
   @Override
- public boolean isBacklogged() {
- return cluster.isBacklogged();
- }
+  public boolean isBacklogged() {
+    return cluster.isBacklogged();
+  }
 
- @Override
- public long getHistoryId(Result result) {
+  @Override
+  public long getHistoryId(Result result) {
     return deliveredHistoryId;
   }
 

@@ -1,9 +1,9 @@
 package dev.orderpipe.gateway.dispatch;
 
 /**
- * Bounds one session thread's unanswered requests, and divides that bound equally among the sessions that
- * have any. Each partition has its own part, so a slow one takes nothing from the others. The unit
- * is one request of ordinary length. See journal/gateway-overload.md.
+ * Bounds one session thread's unanswered requests, and divides that bound equally among the
+ * sessions that have any. Each partition has its own part, so a slow one takes nothing from the
+ * others. The unit is one request of ordinary length. See journal/gateway-overload.md.
  */
 public final class RequestQuota {
   public static final int MAX_UNITS = 32_768;
@@ -23,10 +23,11 @@ public final class RequestQuota {
   private final int[] holderCountsByPartition;
 
   /** Each of the {@code threadCount} session threads has its own part of {@link #MAX_UNITS}. */
- public RequestQuota(Pipeline pipeline, int threadCount) {
+  public RequestQuota(Pipeline pipeline, int threadCount) {
     this.pipeline = pipeline;
     int partitionCount = pipeline.getPartitionCount();
-    maxUnitsPerPartition = Math.max(MAX_UNITS / threadCount / partitionCount, MIN_UNITS_PER_PARTITION);
+    maxUnitsPerPartition =
+        Math.max(MAX_UNITS / threadCount / partitionCount, MIN_UNITS_PER_PARTITION);
     unitsByPartition = new int[partitionCount];
     holderCountsByPartition = new int[partitionCount];
   }

@@ -13,7 +13,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The FIX front end: its listener and its workers. As an agent, it is the polling thread's part. */
+/**
+ * The FIX front end: its listener and its workers. As an agent, it is the polling thread's part.
+ */
 public final class FixServer implements Agent, AutoCloseable {
   private record WorkerThread(SystemEnvironment environment, CompletableFuture<?> completion) {}
 
@@ -22,12 +24,20 @@ public final class FixServer implements Agent, AutoCloseable {
   private final TcpServer server;
 
   /** Takes over {@code listener}. {@code selector} is the polling thread's. */
-  public FixServer(FixWorker.Shared shared, Selector selector, PollingSettings polling, Endpoint endpoint, ServerSocketChannel listener, ConnectionLimit limit) throws IOException {
+  public FixServer(
+      FixWorker.Shared shared,
+      Selector selector,
+      PollingSettings polling,
+      Endpoint endpoint,
+      ServerSocketChannel listener,
+      ConnectionLimit limit)
+      throws IOException {
     workers.add(new FixWorker(shared, 0, selector, shared.wakeUpPollingThread()));
     while (workers.size() < shared.workerCount()) {
       startWorker(shared, polling);
     }
-    server = new TcpServer(endpoint, listener, workers.stream().map(FixWorker::getLoop).toList(), limit);
+    server =
+        new TcpServer(endpoint, listener, workers.stream().map(FixWorker::getLoop).toList(), limit);
   }
 
   public int getPort() {
@@ -69,7 +79,8 @@ public final class FixServer implements Agent, AutoCloseable {
     FixWorker worker = new FixWorker(shared, workers.size(), selector, environment::wakeUp);
     Runnable task =
         () -> {
-          try (environment; worker) {
+          try (environment;
+              worker) {
             environment.run(worker);
           }
         };

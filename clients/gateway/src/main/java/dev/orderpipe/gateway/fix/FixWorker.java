@@ -20,9 +20,19 @@ import java.util.concurrent.Executor;
  * cross to the polling thread. See journal/gateway-capacity.md.
  */
 public final class FixWorker implements Agent, AutoCloseable {
-  /** What the workers of a gateway share. {@code diskExecutor} opens the clients' files and stores. */
-  public record Shared(Pipeline cluster, Runnable wakeUpPollingThread, Clock clock, ClientReloader clients, StoreProvider stores,
-      FieldPolicy policy, GatewayMetrics metrics, Executor diskExecutor, int workerCount) {}
+  /**
+   * What the workers of a gateway share. {@code diskExecutor} opens the clients' files and stores.
+   */
+  public record Shared(
+      Pipeline cluster,
+      Runnable wakeUpPollingThread,
+      Clock clock,
+      ClientReloader clients,
+      StoreProvider stores,
+      FieldPolicy policy,
+      GatewayMetrics metrics,
+      Executor diskExecutor,
+      int workerCount) {}
 
   private static final int TOTAL_WEIGHT = 256;
 
@@ -32,13 +42,27 @@ public final class FixWorker implements Agent, AutoCloseable {
   private final PipelineChannel channel;
   private final IoLoop loop;
 
-  /** The polling thread runs the worker with {@code index} 0. {@code wakeUpAction} is as in {@link IoLoop}. */
+  /**
+   * The polling thread runs the worker with {@code index} 0. {@code wakeUpAction} is as in {@link
+   * IoLoop}.
+   */
   public FixWorker(Shared shared, int index, Selector selector, Runnable wakeUpAction) {
     channel = new PipelineChannel(shared.cluster, shared.wakeUpPollingThread, wakeUpAction);
     SessionContext sessions =
-        new SessionContext(shared.clock, shared.clients, shared.stores, new RequestQuota(channel, shared.workerCount), shared.metrics,
-            shared.diskExecutor, new OrderApplication(channel, shared.policy));
-    loop = new IoLoop(selector, wakeUpAction, computeWeight(index, shared.workerCount), sessions::createConnection);
+        new SessionContext(
+            shared.clock,
+            shared.clients,
+            shared.stores,
+            new RequestQuota(channel, shared.workerCount),
+            shared.metrics,
+            shared.diskExecutor,
+            new OrderApplication(channel, shared.policy));
+    loop =
+        new IoLoop(
+            selector,
+            wakeUpAction,
+            computeWeight(index, shared.workerCount),
+            sessions::createConnection);
   }
 
   public IoLoop getLoop() {
@@ -60,7 +84,10 @@ public final class FixWorker implements Agent, AutoCloseable {
     return loop.getNextDeadlineNs();
   }
 
-  /** Call it on the worker's thread. No further report is stored, so the clients will resend their unanswered requests. */
+  /**
+   * Call it on the worker's thread. No further report is stored, so the clients will resend their
+   * unanswered requests.
+   */
   @Override
   public void close() {
     loop.shutDown("the gateway is stopping");
@@ -69,6 +96,7 @@ public final class FixWorker implements Agent, AutoCloseable {
   /** Gives all threads the same load, of which the first has the cluster session. */
   private static int computeWeight(int index, int workerCount) {
     double firstShare = Math.max(0, (1 + CLUSTER_COST) / workerCount - CLUSTER_COST);
-    return (int) Math.round(TOTAL_WEIGHT * (index == 0 ? firstShare : (1 - firstShare) / (workerCount - 1)));
+    return (int)
+        Math.round(TOTAL_WEIGHT * (index == 0 ? firstShare : (1 - firstShare) / (workerCount - 1)));
   }
 }

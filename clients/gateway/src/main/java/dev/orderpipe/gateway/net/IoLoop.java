@@ -43,7 +43,11 @@ public final class IoLoop implements Agent {
   private int timerIndex;
 
   /** {@code wakeUpAction} must be thread-safe, and cause a call of {@link #doWork}. */
-  public IoLoop(Selector selector, Runnable wakeUpAction, int weight, Function<Protocol.Peer, Protocol> protocolFactory) {
+  public IoLoop(
+      Selector selector,
+      Runnable wakeUpAction,
+      int weight,
+      Function<Protocol.Peer, Protocol> protocolFactory) {
     this.selector = selector;
     this.weight = weight;
     this.protocolFactory = protocolFactory;

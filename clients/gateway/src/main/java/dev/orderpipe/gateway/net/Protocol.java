@@ -2,7 +2,10 @@ package dev.orderpipe.gateway.net;
 
 import java.nio.ByteBuffer;
 
-/** The logic of one TCP connection, without I/O. All methods run on the thread of its {@link IoLoop}. */
+/**
+ * The logic of one TCP connection, without I/O. All methods run on the thread of its {@link
+ * IoLoop}.
+ */
 public interface Protocol {
   /** The other end of the connection. */
   interface Peer {
@@ -20,7 +23,8 @@ public interface Protocol {
 
     /**
      * Returns true if the connections with {@code keyHash} belong to another thread. This protocol
-     * must then return without output, and one of that thread gets the input that it has not consumed.
+     * must then return without output, and one of that thread gets the input that it has not
+     * consumed.
      */
     default boolean tryMoveConnection(int keyHash) {
       return false;

@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Connects a {@link Protocol} to the queues of a {@link TcpConnection}, on the thread of its loop. */
+/**
+ * Connects a {@link Protocol} to the queues of a {@link TcpConnection}, on the thread of its loop.
+ */
 final class ProtocolDriver extends RunQueue.Entry<ProtocolDriver> implements Protocol.Peer {
   private static final Logger LOG = LoggerFactory.getLogger(ProtocolDriver.class);
 
@@ -22,12 +24,15 @@ final class ProtocolDriver extends RunQueue.Entry<ProtocolDriver> implements Pro
 
   final TcpConnection connection;
 
-  /** The index in the loop's list, or {@link #NO_INDEX} before its first run there and once the socket is closed. */
+  /**
+   * The index in the loop's list, or {@link #NO_INDEX} before its first run there and once the
+   * socket is closed.
+   */
   int index = NO_INDEX;
 
   private final TcpServer server;
   private final String address;
-  
+
   private final ConnectionLimit.Permit permit;
   private volatile @Nullable String evictionCause;
 
@@ -36,16 +41,17 @@ final class ProtocolDriver extends RunQueue.Entry<ProtocolDriver> implements Pro
 
   /** Set if the protocol has asked for another loop in this run. */
   private @Nullable IoLoop nextLoop;
+
   private boolean isAuthenticated;
   private boolean isDisconnected;
   private int discardedBytes;
 
   ProtocolDriver(TcpServer server, IoLoop loop, SocketChannel channel, InetSocketAddress remote) {
     this.server = server;
-    
+
     address = remote.toString();
     connection = new TcpConnection(loop, channel, server.endpoint.tls(), this);
-    
+
     permit = server.limit.addConnection(remote.getAddress(), this::onEviction);
   }
 
@@ -54,12 +60,11 @@ final class ProtocolDriver extends RunQueue.Entry<ProtocolDriver> implements Pro
     return address;
   }
 
-  
   @Override
   public boolean isWritable() {
     boolean isFull = connection.output.getSize() >= OUTPUT_LIMIT_BYTES;
- connection.isOutputAwaited |= isFull;
- return !isFull;
+    connection.isOutputAwaited |= isFull;
+    return !isFull;
   }
 
   @Override
@@ -151,13 +156,16 @@ final class ProtocolDriver extends RunQueue.Entry<ProtocolDriver> implements Pro
   }
 
   private int processInput(ByteBuffer buffer) {
-    
+
     connection.input.peekBytes(buffer.clear());
     getProtocol().processInput(buffer.flip());
     if (getProtocol().isFinished()) {
       discardedBytes += buffer.remaining();
       buffer.position(buffer.limit());
-    } else if (connection.hasInputEnded && nextLoop == null && getProtocol().isReading() && !getProtocol().tryEndInput()) {
+    } else if (connection.hasInputEnded
+        && nextLoop == null
+        && getProtocol().isReading()
+        && !getProtocol().tryEndInput()) {
       abortConnection("the client has closed the connection");
     }
     connection.input.removeBytes(buffer.position());

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RunQueue<T extends RunQueue.Entry<T>> {
   /** An element of at most one queue at a time. */
- public abstract static class Entry<T> {
+  public abstract static class Entry<T> {
     volatile int isQueued;
     @Nullable T nextEntry;
   }

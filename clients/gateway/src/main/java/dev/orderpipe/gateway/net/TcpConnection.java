@@ -48,7 +48,8 @@ final class TcpConnection extends RunQueue.Entry<TcpConnection> implements Runna
   @Nullable String closeCause;
 
   /** Only its thread uses this connection and its driver. A write of it hands both over. */
- volatile IoLoop loop;
+  volatile IoLoop loop;
+
   private final SocketChannel channel;
   private final ByteStream stream;
   private final Protocol.Peer driver;
@@ -66,11 +67,7 @@ final class TcpConnection extends RunQueue.Entry<TcpConnection> implements Runna
     stream =
         tls == null
             ? new PlainStream(channel)
-            : new TlsStream(
-                new PlainStream(channel),
-                tls.createEngine(),
-                
-                this::scheduleTransfer);
+            : new TlsStream(new PlainStream(channel), tls.createEngine(), this::scheduleTransfer);
   }
 
   /** Thread-safe. */
@@ -100,7 +97,7 @@ final class TcpConnection extends RunQueue.Entry<TcpConnection> implements Runna
       return;
     }
     try {
-      
+
       if (isReadable && !hasInputEnded && !stream.isBusy() && checkInputRoom()) {
         receiveInput();
       }

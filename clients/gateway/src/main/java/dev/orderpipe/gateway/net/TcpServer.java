@@ -40,13 +40,19 @@ public final class TcpServer implements Agent, AutoCloseable {
    *
    * @param loops the thread of the first one must run this agent
    */
-  public TcpServer(Endpoint endpoint, ServerSocketChannel listener, List<IoLoop> loops, ConnectionLimit limit) throws IOException {
+  public TcpServer(
+      Endpoint endpoint, ServerSocketChannel listener, List<IoLoop> loops, ConnectionLimit limit)
+      throws IOException {
     this.endpoint = endpoint;
     this.listener = listener;
     this.limit = limit;
-    weightedLoops = loops.stream().flatMap(loop -> Collections.nCopies(loop.weight, loop).stream()).toList();
+    weightedLoops =
+        loops.stream().flatMap(loop -> Collections.nCopies(loop.weight, loop).stream()).toList();
     Runnable action = this::acceptConnections;
-    listenerKey = listener.configureBlocking(false).register(loops.getFirst().selector, SelectionKey.OP_ACCEPT, action);
+    listenerKey =
+        listener
+            .configureBlocking(false)
+            .register(loops.getFirst().selector, SelectionKey.OP_ACCEPT, action);
   }
 
   public int getPort() {
@@ -89,7 +95,9 @@ public final class TcpServer implements Agent, AutoCloseable {
 
   private void acceptConnections() {
     try {
-      for (int count = 0; count < MAX_ACCEPTS_PER_CYCLE && socketCount.get() < MAX_SOCKET_COUNT; count++) {
+      for (int count = 0;
+          count < MAX_ACCEPTS_PER_CYCLE && socketCount.get() < MAX_SOCKET_COUNT;
+          count++) {
         SocketChannel channel = listener.accept();
         if (channel == null) {
           return;

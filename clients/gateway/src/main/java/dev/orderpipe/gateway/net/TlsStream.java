@@ -14,13 +14,12 @@ final class TlsStream implements ByteStream {
   static final int MAX_RECORD_BYTES = 20 << 10;
 
   /** Its content never outlives one call, and a stream can move to another thread. */
-  private static final ThreadLocal<ByteBuffer> RECORDS = ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(MAX_RECORD_BYTES));
+  private static final ThreadLocal<ByteBuffer> RECORDS =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(MAX_RECORD_BYTES));
 
   // What is left over between calls, which is usually nothing.
   private final ByteQueue receivedRecords = new ByteQueue();
   private final ByteQueue unsentRecord = new ByteQueue();
-
-  
 
   private final ByteStream socket;
   private final SSLEngine engine;
@@ -30,7 +29,7 @@ final class TlsStream implements ByteStream {
   /** {@code taskListener} is called, on any thread, when the stream has ceased to be busy. */
   TlsStream(ByteStream socket, SSLEngine engine, Runnable taskListener) {
     this.socket = socket;
-    
+
     this.taskListener = taskListener;
     this.engine = engine;
   }
@@ -43,7 +42,7 @@ final class TlsStream implements ByteStream {
   @Override
   public boolean readBytes(ByteBuffer target) throws IOException {
     ByteBuffer records = RECORDS.get();
- int bufferedBytes = receivedRecords.getSize();
+    int bufferedBytes = receivedRecords.getSize();
     receivedRecords.peekBytes(records.clear());
     // Buffered records come first, because the end of the stream may follow them.
     boolean hasProgress = (bufferedBytes > 0 || isHandshaking()) && decryptRecords(records, target);
@@ -66,7 +65,7 @@ final class TlsStream implements ByteStream {
   @Override
   public boolean writeBytes(ByteBuffer source) throws IOException {
     ByteBuffer records = RECORDS.get();
- if (unsentRecord.getSize() > 0) {
+    if (unsentRecord.getSize() > 0) {
       unsentRecord.peekBytes(records.clear());
       socket.writeBytes(records.flip());
       unsentRecord.removeBytes(records.position());

@@ -37,7 +37,7 @@ final class FakePipeline implements Pipeline {
   Reason refusal;
   boolean backlogged;
   int partitionCount = 1;
- long historyId = 0xab;
+  long historyId = 0xab;
 
   /** A partition to which the test submits nothing, or -1. */
   int unavailablePartition = -1;

@@ -58,10 +58,7 @@ class FixLogoutTest {
     loop = new IoLoop(selector, () -> {}, 1, peer -> protocol = fixture.createProtocol(peer));
     server =
         new TcpServer(
-            endpoint,
-            endpoint.openListener(),
-            List.of(loop),
-            new ConnectionLimit(10, fixture));
+            endpoint, endpoint.openListener(), List.of(loop), new ConnectionLimit(10, fixture));
     client = SocketChannel.open().setOption(StandardSocketOptions.SO_RCVBUF, 128 << 10);
     client.connect(new InetSocketAddress(host, server.getPort()));
     client.setOption(StandardSocketOptions.TCP_NODELAY, true).configureBlocking(false);
@@ -72,7 +69,7 @@ class FixLogoutTest {
   void closeSockets() throws IOException {
     client.close();
     server.close();
- loop.shutDown("the test has ended");
+    loop.shutDown("the test has ended");
     selector.close();
   }
 

@@ -88,6 +88,15 @@ class FixTradingDayTest {
   }
 
   @Test
+  void aPossibleDuplicateStatesNoStatusOfAnOriginalThatIsNoLongerKept() {
+    connection.sendMessage('D', 2, "97=Y|" + ORDER);
+    pipeline.answerCall(TODAY, Reason.POSSIBLE_DUPLICATE, true);
+    pipeline.answerStatusQuery(OrderStatus.REJECTED, Reason.POSSIBLE_DUPLICATE);
+    pipeline.answerQuery(TODAY, Reason.DAY_EXPIRED, false);
+    connection.expectMessage("150=8", "39=A", "37=NONE", "58=possible_duplicate");
+  }
+
+  @Test
   void aPossibleDuplicateStatesItsFilledOriginal() {
     connection.sendMessage('D', 2, "97=Y|" + ORDER);
     pipeline.answerCall(TODAY, Reason.POSSIBLE_DUPLICATE, false);

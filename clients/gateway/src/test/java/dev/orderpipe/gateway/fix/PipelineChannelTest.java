@@ -19,7 +19,8 @@ class PipelineChannelTest {
   @Test
   void passesCopiesInOrderWithTheHistoryOfTheirDecision() {
     Request request = new Request();
-    channel.submitRequest(request.setDeposit(1, "D", 5).setTradingDay(FixFixture.TODAY), this::addResult);
+    channel.submitRequest(
+        request.setDeposit(1, "D", 5).setTradingDay(FixFixture.TODAY), this::addResult);
     String expectedRecord = FieldList.encodeRecord(() -> request).orElseThrow();
     channel.submitRequest(request.setCancel(2, "a-longer-id", "A"), this::addResult);
     assertThat(channel.forwardRequests()).isEqualTo(2);
@@ -33,10 +34,12 @@ class PipelineChannelTest {
     channel.forwardRequests();
     channel.deliverResults();
 
-    assertThat(results).containsExactly("ok 171 false", "unknown_order 1 true", "overloaded 1 false");
+    assertThat(results)
+        .containsExactly("ok 171 false", "unknown_order 1 true", "overloaded 1 false");
   }
 
   private void addResult(Result result) {
-    results.add(result.getReason() + " " + channel.getHistoryId(result) + " " + result.isDuplicate());
+    results.add(
+        result.getReason() + " " + channel.getHistoryId(result) + " " + result.isDuplicate());
   }
 }

@@ -58,7 +58,9 @@ class RequestQuotaTest {
   }
 
   private List<Share> createShares(int count) {
-    return Stream.generate(new RequestQuota(pipeline, /* threadCount= */ 1)::createShare).limit(count).toList();
+    return Stream.generate(new RequestQuota(pipeline, /* threadCount= */ 1)::createShare)
+        .limit(count)
+        .toList();
   }
 
   private static int fillShare(Share share, int partition) {

@@ -32,7 +32,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Echoes on three threads, between which the connections move, with full queues in both directions. A lost wake-up hangs it. */
+/**
+ * Echoes on three threads, between which the connections move, with full queues in both directions.
+ * A lost wake-up hangs it.
+ */
 @Timeout(120)
 class TcpServerTest {
   private static final int CLIENT_COUNT = 8;
@@ -54,8 +57,8 @@ class TcpServerTest {
         new Endpoint(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls);
     ConnectionLimit limit = new ConnectionLimit(CLIENT_COUNT, new SystemClock());
     Selector selector = Selector.open();
- Selector secondSelector = Selector.open();
- Selector thirdSelector = Selector.open();
+    Selector secondSelector = Selector.open();
+    Selector thirdSelector = Selector.open();
     try (ExecutorService clients = Executors.newCachedThreadPool();
         SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE, selector);
         SystemEnvironment second = new SystemEnvironment(PollingSettings.PORTABLE, secondSelector);
@@ -63,8 +66,13 @@ class TcpServerTest {
       IoLoop ownLoop = new IoLoop(selector, environment::wakeUp, 1, Echo::new);
       IoLoop secondLoop = new IoLoop(secondSelector, second::wakeUp, 1, Echo::new);
       IoLoop thirdLoop = new IoLoop(thirdSelector, third::wakeUp, 1, Echo::new);
-      List<Future<?>> threads = List.of(clients.submit(() -> second.run(secondLoop)), clients.submit(() -> third.run(thirdLoop)));
-      try (TcpServer server = new TcpServer(endpoint, endpoint.openListener(), List.of(ownLoop, secondLoop, thirdLoop), limit)) {
+      List<Future<?>> threads =
+          List.of(
+              clients.submit(() -> second.run(secondLoop)),
+              clients.submit(() -> third.run(thirdLoop)));
+      try (TcpServer server =
+          new TcpServer(
+              endpoint, endpoint.openListener(), List.of(ownLoop, secondLoop, thirdLoop), limit)) {
         List<Future<?>> results = new ArrayList<>();
         for (int seed = 0; seed < CLIENT_COUNT; seed++) {
           SplittableRandom random = new SplittableRandom(seed);
@@ -143,7 +151,10 @@ class TcpServerTest {
     return context.getSocketFactory();
   }
 
-  /** Its timer does nothing, so only the queues' signals make it progress. The first byte is its key. */
+  /**
+   * Its timer does nothing, so only the queues' signals make it progress. The first byte is its
+   * key.
+   */
   private final class Echo implements Protocol {
     private final Peer peer;
     private boolean hasKey;
@@ -161,7 +172,9 @@ class TcpServerTest {
           return;
         }
         hasKey = true;
-        threadsByKey.computeIfAbsent(key, _ -> ConcurrentHashMap.newKeySet()).add(Thread.currentThread());
+        threadsByKey
+            .computeIfAbsent(key, _ -> ConcurrentHashMap.newKeySet())
+            .add(Thread.currentThread());
       }
       if (peer.isWritable()) {
         peer.sendBytes(input);

@@ -144,7 +144,7 @@ final class Exchange {
     answer.wasTransmitted = result.getOutcome() != Outcome.REFUSED;
     answer.mayBeLogged = Pipeline.mayBeLogged(result.getReason());
     answer.setResult(result);
- answer.historyId = pipeline.getHistoryId(result);
+    answer.historyId = pipeline.getHistoryId(result);
     if (request.type.changesOrder() && answer.isAccepted() && !answer.isDuplicate) {
       answer.setChangedOrder(result);
     }
@@ -271,7 +271,11 @@ final class Exchange {
     boolean isRepeatedAcceptance = answer.isAccepted() && request.type != RequestType.STATUS_QUERY;
     // An open order answers a query of any age, so an expired date proves that it is closed.
     boolean isExpired = reason == Reason.DAY_EXPIRED && request.type != RequestType.STATUS_QUERY;
-    if (!reason.outcome().isDecision() && !isExpired) {
+    // Once its date is dropped, a possible duplicate's original may be closed, or an open GTC
+    // order.
+    if (statusKey == StatusKey.PREVIOUS_DATE
+        ? status == null
+        : !reason.outcome().isDecision() && !isExpired) {
       answer.isStatusUnknown = true;
       if (!answer.isRejected()) {
         answer.setUndecided(reason);

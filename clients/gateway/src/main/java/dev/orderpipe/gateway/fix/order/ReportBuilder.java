@@ -12,7 +12,6 @@ import dev.orderpipe.gateway.fix.session.SessionOutput;
 import dev.orderpipe.protocol.Money;
 import dev.orderpipe.protocol.Prices;
 import dev.orderpipe.protocol.Quantities;
-import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.Side;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -33,15 +32,13 @@ final class ReportBuilder {
   private final FieldValue placeholderNames = new FieldValue();
 
   /** The text of {@link #suffixHistoryId}, or empty before the first decision. */
- private final FieldValue execIdSuffix = new FieldValue();
+  private final FieldValue execIdSuffix = new FieldValue();
 
- private long suffixHistoryId;
+  private long suffixHistoryId;
 
   private @Nullable SessionOutput output;
   private @Nullable PendingRequest pending;
   private @Nullable MessageWriter message;
-
-  
 
   void setRequest(PendingRequest pending, SessionOutput output) {
     this.output = output;
@@ -88,8 +85,7 @@ final class ReportBuilder {
   private static boolean isOrderIdUnknown(FixRequest request, FixAnswer answer) {
     return answer.isNamedByReplace
         || (answer.isAccepted() && answer.isStatusUnknown)
-        || (answer.isOrderExpired
-            && (request.type.changesOrder() || answer.reason == Reason.POSSIBLE_DUPLICATE));
+        || (answer.isOrderExpired && request.type.changesOrder());
   }
 
   void addExecId(FixAnswer answer) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class FixProtocol implements Protocol {
   private final SessionContext context;
   private final Peer peer;
- private final Transmitter transmitter;
+  private final Transmitter transmitter;
   private final long logonDeadlineNs;
   private @Nullable PendingLogon logon;
   private @Nullable Session session;
@@ -22,7 +22,7 @@ final class FixProtocol implements Protocol {
   FixProtocol(SessionContext context, Peer peer) {
     this.context = context;
     this.peer = peer;
- transmitter = new Transmitter(context, peer);
+    transmitter = new Transmitter(context, peer);
     logonDeadlineNs = context.clock.getMonotonicNs() + Endpoint.READ_TIMEOUT.toNanos();
   }
 

@@ -94,8 +94,6 @@ public final class SessionContext {
     return new FixProtocol(this, peer);
   }
 
-  
-
   /** Blocking and thread-safe. */
   SessionStore loadStore(String clientName) {
     return storesByClient.computeIfAbsent(

@@ -58,12 +58,12 @@ final class AcceptingPipeline implements Pipeline {
   }
 
   @Override
- public boolean isBacklogged() {
- return false;
- }
+  public boolean isBacklogged() {
+    return false;
+  }
 
- @Override
- public long getHistoryId(Result result) {
+  @Override
+  public long getHistoryId(Result result) {
     return 0;
   }
 

@@ -46,15 +46,32 @@ public final class FixWarmUp {
     Clock clock = new SystemClock();
     AcceptingPipeline pipeline = new AcceptingPipeline(Instant.now());
     StoreDirectory stores = new StoreDirectory(scratchDirectory.resolve("stores"), STORE_BYTES);
-    var shared = new FixWorker.Shared(pipeline, () -> {}, clock, new ClientReloader(clients, clock), stores, policy, new GatewayMetrics(), Runnable::run, /* workerCount= */ 1);
+    var shared =
+        new FixWorker.Shared(
+            pipeline,
+            () -> {},
+            clock,
+            new ClientReloader(clients, clock),
+            stores,
+            policy,
+            new GatewayMetrics(),
+            Runnable::run,
+            /* workerCount= */ 1);
     Endpoint endpoint =
         new Endpoint(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
     Selector selector = Selector.open();
-    
+
     ConnectionLimit limit = new ConnectionLimit(SESSION_COUNT, clock);
     try (stores;
         selector;
-        FixServer server = new FixServer(shared, selector, PollingSettings.PORTABLE, endpoint, endpoint.openListener(), limit)) {
+        FixServer server =
+            new FixServer(
+                shared,
+                selector,
+                PollingSettings.PORTABLE,
+                endpoint,
+                endpoint.openListener(),
+                limit)) {
       for (int index = 0; index < SESSION_COUNT; index++) {
         long endNs = clock.getMonotonicNs() + duration.toNanos() / SESSION_COUNT;
         try (WarmUpClient client = new WarmUpClient(server.getPort(), password, clock)) {

@@ -7,6 +7,7 @@ import dev.orderpipe.protocol.record.AccountType;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.workload.RequestValues;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,11 @@ public final class BrokerModel {
 
   public ModelControls getControls() {
     return controls;
+  }
+
+  /** {@code listener} receives each order just before it closes. */
+  public void setCloseListener(Consumer<ModelOrder> listener) {
+    orders.closeListener = listener;
   }
 
   /** Makes the accounts from 1 to {@code count} exist. */

@@ -6,6 +6,7 @@ import dev.orderpipe.workload.RequestValues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,8 @@ final class ModelOrders {
 
   private @Nullable ModelOrder firstUnusedOrder;
   private int size;
+
+  Consumer<ModelOrder> closeListener = _ -> {};
 
   int size() {
     return size;
@@ -90,6 +93,7 @@ final class ModelOrders {
   }
 
   void closeOrder(ModelOrder order) {
+    closeListener.accept(order);
     order.release();
     order.pendingReplace = removeName(order.pendingReplace);
     order.lastReplace = removeName(order.lastReplace);

@@ -40,10 +40,7 @@ record LoggedRequest(
         request.isPossibleResend());
   }
 
-  /**
-   * A client, and the symbol and side of a cancel or replace, are compared only if both requests
-   * have them.
-   */
+  /** A client, and a cancel's symbol and side, are compared only if both requests have them. */
   boolean hasEqualValues(LoggedRequest other) {
     return type == other.type
         && orderId.equals(other.orderId)
@@ -51,7 +48,7 @@ record LoggedRequest(
         && quantity == other.quantity
         && priceOrAmount == other.priceOrAmount
         && variant == other.variant
-        && (type == RecordType.CANCEL || type == RecordType.REPLACE
+        && (type == RecordType.CANCEL
             ? matchesInstrument(other.symbol, other.side)
             : symbol.equals(other.symbol) && side == other.side)
         && matchesClient(other.client);

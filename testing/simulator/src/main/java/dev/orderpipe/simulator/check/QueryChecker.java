@@ -35,6 +35,15 @@ import org.jspecify.annotations.Nullable;
 public final class QueryChecker {
   private static final int VERSION = AccountStateDecoder.SCHEMA_VERSION;
 
+  private static final Set<RecordType> QUERY_TYPES =
+      Set.of(RecordType.ACCOUNT_QUERY, RecordType.OPEN_ORDERS_QUERY, RecordType.POSITIONS_QUERY);
+  private static final Set<RecordType> ANSWER_TYPES =
+      Set.of(
+          RecordType.ACCOUNT_STATE,
+          RecordType.ORDER_STATE,
+          RecordType.ORDER_PAGE,
+          RecordType.POSITION_PAGE);
+
   private record ListId(RecordType queryType, long account) {}
 
   /** A list that is being read. {@code missingEntries} existed at its first page. */
@@ -56,12 +65,7 @@ public final class QueryChecker {
 
   void addAnswer(BatchReader output) {
     RecordType type = output.getRecordType();
-    if (Set.of(
-            RecordType.ACCOUNT_STATE,
-            RecordType.ORDER_STATE,
-            RecordType.ORDER_PAGE,
-            RecordType.POSITION_PAGE)
-        .contains(type)) {
+    if (ANSWER_TYPES.contains(type)) {
       Buffer body = new Buffer(output.getBodyLength());
       body.putBytes(0, output.getBuffer(), output.getBodyOffset(), output.getBodyLength());
       answersBySequence.put(output.getSequence(), body);
@@ -81,9 +85,7 @@ public final class QueryChecker {
    */
   @Nullable Consumer<Reason> createCheck(BatchReader record) {
     RecordType type = record.getRecordType();
-    if (!Set.of(RecordType.ACCOUNT_QUERY, RecordType.OPEN_ORDERS_QUERY, RecordType.POSITIONS_QUERY)
-            .contains(type)
-        || record.getBodyLength() != type.getBlockLength()) {
+    if (!QUERY_TYPES.contains(type) || record.getBodyLength() != type.getBlockLength()) {
       return null;
     }
     long sequence = record.getSequence();
@@ -117,10 +119,13 @@ public final class QueryChecker {
     if (answer != null) {
       OrderStateDecoder state =
           new OrderStateDecoder().wrap(answer, 0, OrderStateDecoder.BLOCK_LENGTH, VERSION);
-      actual =
-          OrderStatus.fromCode(state.status()).isOpen()
-              ? formatOrder(state, trading.getModel().getAccount(query.account()))
-              : null;
+      if (OrderStatus.fromCode(state.status()).isOpen()) {
+        actual = formatOrder(state, trading.getModel().getAccount(query.account()));
+      } else if (!query.isPossibleResend() && query.day() != LoggedRequest.UNDATED) {
+        trading
+            .getFills()
+            .checkClosedOrder(trading.assignKey(query.account(), query.id()), query.day(), state);
+      }
     }
     // A flagged query searches another date.
     if (!query.isPossibleResend()) {
@@ -188,7 +193,8 @@ public final class QueryChecker {
 
   private String formatOrder(OrderStateDecoder state, ModelAccount account) {
     long filledQuantity = state.filledQuantity();
-    if (filledQuantity == CancelDecisions.NOT_STORED && trading.mayLackTotals(state.sequence())) {
+    trading.getFills().checkOpenOrder(state);
+    if (filledQuantity == CancelDecisions.NOT_STORED) {
       filledQuantity =
           account.listOpenOrders().stream()
               .map(ModelOrder::getState)

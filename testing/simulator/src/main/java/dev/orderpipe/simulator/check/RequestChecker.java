@@ -174,6 +174,7 @@ public final class RequestChecker {
     if (number == endOfDayCount + 1) {
       endOfDayCount = number;
       trading.getModel().expireOrders(sequence);
+      trading.getFills().forgetClosedOrders();
       controls.addEndOfDay(sequence);
     }
   }
@@ -183,6 +184,7 @@ public final class RequestChecker {
       controls.addDayChange(sequence, TradingDays.fromEpochDay(currentDay));
     }
     dates.changeDays(currentDay, latestDay);
+    trading.getFills().forgetClosedOrders();
     trading.getModel().changeDay(currentDay);
   }
 }

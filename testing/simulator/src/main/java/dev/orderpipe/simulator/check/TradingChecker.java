@@ -1,5 +1,6 @@
 package dev.orderpipe.simulator.check;
 
+import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Prices;
 import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.Reason;
@@ -45,8 +46,12 @@ public final class TradingChecker {
   private final Map<Id, Long> keysById = new HashMap<>();
   private final List<String> textsByKey = new ArrayList<>();
   private final SortedMap<String, Long> decisionCounts = new TreeMap<>();
-  private final Map<Long, Double> filledValuesBySequence = new HashMap<>();
+  private final FillTotalsModel fills = new FillTotalsModel();
   private final TableBounds tables = new TableBounds();
+
+  TradingChecker() {
+    model.setCloseListener(fills::closeOrder);
+  }
 
   public BrokerModel getModel() {
     return model;
@@ -69,6 +74,10 @@ public final class TradingChecker {
                                 order.getNameDay(key),
                                 order)))
         .toList();
+  }
+
+  FillTotalsModel getFills() {
+    return fills;
   }
 
   TableBounds getTables() {
@@ -95,12 +104,14 @@ public final class TradingChecker {
     }
     copyValues(request, origin);
     tables.observeRequest(values);
-    observeFilledValue(request);
     Reason tableState = tables.mayBeFull(reason) && !isCoveredFill(request) ? reason : Reason.OK;
     if (request.type() == RecordType.ORDER
         && tableState == Reason.OK
         && model.getOpenOrderCount() >= tables.maxOpenOrders) {
       tableState = Reason.TOO_MANY_OPEN_ORDERS;
+    }
+    if (reason.outcome() == Outcome.ACCEPTED) {
+      fills.observeRequest(values, model.findNamedOrder(values));
     }
     boolean isOrder = request.type() == RecordType.ORDER || request.type() == RecordType.REPLACE;
     Reason expected =
@@ -155,22 +166,6 @@ public final class TradingChecker {
         .anyMatch(operand -> operand >= MIN_EXTREME_OPERAND);
   }
 
-  /** Returns whether the filled value of the order at {@code sequence} may have overflowed. */
-  boolean mayLackTotals(long sequence) {
-    return filledValuesBySequence.getOrDefault(sequence, 0.0) >= MIN_EXTREME_OPERAND;
-  }
-
-  private void observeFilledValue(LoggedRequest request) {
-    ModelOrder order = model.findNamedOrder(values);
-    if (order != null && request.type().isVenueEvent()) {
-      double value =
-          Quantities.toDecimal(request.quantity())
-              .multiply(Prices.toDecimal(request.priceOrAmount()))
-              .doubleValue();
-      filledValuesBySequence.merge(order.getState().sequence(), value, Double::sum);
-    }
-  }
-
   /** An order has reserved every row that a fill within its open quantity needs. */
   private boolean isCoveredFill(LoggedRequest request) {
     ModelOrder order = model.findNamedOrder(values);
@@ -196,7 +191,7 @@ public final class TradingChecker {
     values.timeMicros = origin.timeMicros;
   }
 
-  private long assignKey(long account, String id) {
+  long assignKey(long account, String id) {
     return keysById.computeIfAbsent(
         new Id(account, id),
         _ -> {

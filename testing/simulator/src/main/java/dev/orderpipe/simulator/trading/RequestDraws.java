@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
@@ -179,7 +180,8 @@ public final class RequestDraws {
     List<TradingChecker.OrderName> names =
         partition.checker.getTradingChecker().listOrderNames(account);
     ModelOrder.State order = null;
-    String orderId = drawEarlierId();
+    Attempt earlier = attempts.isEmpty() ? new Attempt(event, "none", null) : drawEarlierAttempt();
+    String orderId = Objects.requireNonNullElse(earlier.orderId, earlier.id);
     event.orderDay = drawDay(partition);
     if (!names.isEmpty() && !isError()) {
       TradingChecker.OrderName name = Draws.drawElement(random, names);
@@ -257,12 +259,23 @@ public final class RequestDraws {
       case 1 ->
           request.setPositionsQuery(
               account, queries.getNextCursor(RecordType.POSITIONS_QUERY, account));
-      case 2 ->
-          request
-              .setOrderStatusQuery(account, drawEarlierId())
-              .setTradingDay(random.nextBoolean() ? Request.UNDATED : drawDay(partition));
+      case 2 -> drawStatusQuery(partition);
       default -> request.setAccountQuery(account);
     };
+  }
+
+  private Request drawStatusQuery(Partition partition) {
+    if (attempts.isEmpty()) {
+      return drawOrder(partition);
+    }
+    Attempt earlier = drawEarlierAttempt();
+    boolean namesOrder = earlier.orderId != null && random.nextBoolean();
+    int day = namesOrder ? earlier.values.orderDay : earlier.values.day;
+    return request
+        .setOrderStatusQuery(
+            earlier.values.account,
+            namesOrder ? Objects.requireNonNull(earlier.orderId) : earlier.id)
+        .setTradingDay(random.nextInt(4) == 0 ? Request.UNDATED : day);
   }
 
   private Request drawRetry(Partition partition) {

@@ -1,5 +1,6 @@
 package dev.orderpipe.recorder;
 
+import dev.orderpipe.protocol.transport.SlotChannel;
 import dev.orderpipe.consensus.MemberState;
 import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.consensus.member.LogCursor;
@@ -136,7 +137,7 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
   @Override
   public void onPartitionState(
       long stableIndex, long commitIndex, boolean isConnected, boolean refusesOrders) {
-    this.stableIndex = stableIndex;
+    this.stableIndex = stableIndex; SlotChannel slots = context.transport().getSlotChannel(); ring.setHasStandby(slots.getSiteMap().standby().exists() && slots.getSiteMap().isPrimary(slots.getSiteId()));
     if (open == null) {
       limitGauge.set(opener.isFailing() ? 1 : 0);
       return;

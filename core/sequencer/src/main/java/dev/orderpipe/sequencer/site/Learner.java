@@ -33,7 +33,8 @@ public final class Learner implements LogAppender {
   /** A promotion supersedes a switchover that began from the same timeline. */
   private static final int PROMOTION_GENERATION_STEP = 2;
 
-  private static final long CATCH_UP_LAG_MILLIS = 1000;
+  // The log reports each return from the first lag to the second.
+ private static final long HIGH_LAG_MILLIS = 5000; private static final long LOW_LAG_MILLIS = 1000;
 
   private final ReplicatedLog log;
   private final ClusterMonitor monitor;
@@ -50,7 +51,7 @@ public final class Learner implements LogAppender {
   private boolean hasOtherHistory;
   private boolean isPromotionDue;
 
-  // The first entry that was copied with a lag above CATCH_UP_LAG_MILLIS; 0 while the lag is lower.
+  // The first entry that was copied with a high lag; 0 once the lag is low again.
   private long catchUpSequence;
   private long catchUpStartNs;
 
@@ -124,7 +125,7 @@ public final class Learner implements LogAppender {
     long sequence = stamper.getState().getLastSequence();
     Status source = agent.findLastStatus();
     boolean isBehind =
-        agent.getLagMillis() > CATCH_UP_LAG_MILLIS
+        agent.getLagMillis() > (catchUpSequence == 0 ? HIGH_LAG_MILLIS : LOW_LAG_MILLIS)
             && source != null
             && sequence < source.lastSequence();
     if (isBehind && catchUpSequence == 0) {

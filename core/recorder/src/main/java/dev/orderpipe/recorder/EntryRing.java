@@ -25,9 +25,9 @@ final class EntryRing {
   static final int HISTORY_BYTES = 8 << 20;
 
   /** A standby site asks for an entry up to 0.4 s after its decision, and files are not cached. */
- private static final int STANDBY_HISTORY_BYTES = 32 << 20;
+  private static final int STANDBY_HISTORY_BYTES = 32 << 20;
 
- private static final int PAGE_BYTES = 64 << 10;
+  private static final int PAGE_BYTES = 64 << 10;
 
   /** The first and the last page are partly used. */
   private static final int MAX_PAGES = MAX_BYTES / PAGE_BYTES + 2;
@@ -43,14 +43,17 @@ final class EntryRing {
   private final long[] positions = new long[MAX_ENTRIES];
   private final long[] firstSequences = new long[MAX_ENTRIES];
   private final long[] lastSequences = new long[MAX_ENTRIES];
-  private int historyBytes = HISTORY_BYTES; private long firstPageNumber;
+  private int historyBytes = HISTORY_BYTES;
+  private long firstPageNumber;
   private long endPageNumber;
   private volatile long firstNumber;
   private volatile long endNumber;
 
-  void setHasStandby(boolean hasStandby) { historyBytes = hasStandby ? STANDBY_HISTORY_BYTES : HISTORY_BYTES; }
+  void setHasStandby(boolean hasStandby) {
+    historyBytes = hasStandby ? STANDBY_HISTORY_BYTES : HISTORY_BYTES;
+  }
 
-long getEndNumber() {
+  long getEndNumber() {
     return endNumber;
   }
 

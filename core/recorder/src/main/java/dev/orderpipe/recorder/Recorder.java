@@ -1,6 +1,5 @@
 package dev.orderpipe.recorder;
 
-import dev.orderpipe.protocol.transport.SlotChannel;
 import dev.orderpipe.consensus.MemberState;
 import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.consensus.member.LogCursor;
@@ -16,6 +15,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
+import dev.orderpipe.protocol.transport.SlotChannel;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.recorder.store.RecordFile;
 import dev.orderpipe.recorder.store.RecordStore;
@@ -137,7 +137,10 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
   @Override
   public void onPartitionState(
       long stableIndex, long commitIndex, boolean isConnected, boolean refusesOrders) {
-    this.stableIndex = stableIndex; SlotChannel slots = context.transport().getSlotChannel(); ring.setHasStandby(slots.getSiteMap().standby().exists() && slots.getSiteMap().isPrimary(slots.getSiteId()));
+    this.stableIndex = stableIndex;
+    SlotChannel slots = context.transport().getSlotChannel();
+    ring.setHasStandby(
+        slots.getSiteMap().standby().exists() && slots.getSiteMap().isPrimary(slots.getSiteId()));
     if (open == null) {
       limitGauge.set(opener.isFailing() ? 1 : 0);
       return;

@@ -23,6 +23,10 @@ import dev.orderpipe.protocol.BoundaryTable;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.config.HostAndPort;
 import dev.orderpipe.protocol.record.EjectionCause;
+import dev.orderpipe.protocol.site.Admission;
+import dev.orderpipe.protocol.site.Site;
+import dev.orderpipe.protocol.site.SiteMap;
+import dev.orderpipe.protocol.site.Timeline;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
@@ -57,7 +61,7 @@ final class ControlEventLog {
 
   private static Event describeRecord(ControlRecord record) {
     return switch (record) {
-      case SiteRecord site -> new Event(Level.WARN, "site_changes", site.toString());
+      case SiteRecord site -> new Event(Level.WARN, "site_changes", describeSiteRecord(site));
       case Configure configure ->
           new Event(Level.INFO, "configurations", configure.settings().toString());
       case SessionOpened opened ->
@@ -127,6 +131,31 @@ final class ControlEventLog {
                   .formatted(limit.maxOpenOrders(), limit.maxAccountRows()));
       case ControlRecord.TestCluster _ ->
           new Event(Level.INFO, "configurations", "this is a test cluster");
+    };
+  }
+
+  private static String describeSiteRecord(SiteRecord record) {
+    return switch (record) {
+      case SiteRecord.SiteRegistered(Site site) ->
+          "site %016x has its first sequencer at %s"
+              .formatted(site.id(), HostAndPort.format(site.getSequencerAddress(0)));
+      case SiteRecord.StandbyRemoved _ -> "the standby is removed";
+      case SiteRecord.StandbyLagLimit(int maxLagMillis) ->
+          "the limit of the standby's lag is "
+              + (maxLagMillis == 0 ? "removed" : maxLagMillis + " ms");
+      case SiteRecord.SiteSealed(long sealedForId) ->
+          "the primary is sealed for "
+              + (sealedForId == SiteMap.SEALED_FOR_STANDBY
+                  ? "a switchover"
+                  : "good, because of timeline " + Timeline.formatId(sealedForId));
+      case SiteRecord.TimelineStarted(Timeline timeline, long siteId, boolean losesData) ->
+          "site %016x starts timeline %s after sequence number %d%s"
+              .formatted(
+                  siteId,
+                  timeline,
+                  timeline.forkSequence(),
+                  losesData ? ", with a possible data loss" : "");
+      case SiteRecord.AdmissionChanged(Admission admission) -> "the admission is " + admission;
     };
   }
 }

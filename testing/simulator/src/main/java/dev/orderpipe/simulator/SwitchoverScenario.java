@@ -136,6 +136,7 @@ final class SwitchoverScenario implements Scenario {
                     node::getProcess,
                     () -> cluster.findLeader(0).filter(node::equals).isPresent(),
                     node::losePower,
+                    node::getDataDisk,
                     node::startIfDown))
         .toList();
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.ServiceState;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.site.SiteRole;
@@ -76,7 +77,8 @@ class StandbyProcedureTest {
     ClusterFixture standby = new ClusterFixture(directory, new ClusterDirectory(target));
     sites.add(standby);
     standby.runCommand("format").assertExitCode(2);
-    assertThat(standby.runCommand("up").assertExitCode(0).output()).contains("is a standby site");
+    assertThat(standby.runCommand("up", "--no-restart").assertExitCode(0).output())
+        .contains("is a standby site");
     awaitStandby(primary);
     primary.runCommand("standby", target + "-2", "--base-port=" + basePort).assertExitCode(1);
 
@@ -96,7 +98,9 @@ class StandbyProcedureTest {
       assertThat(primary.runCommand("switchover", getPath(standby)).assertExitCode(0).output())
           .contains(getPath(standby) + " is the primary");
     }
-    primary.awaitStatus(status -> status.getState() == ServiceState.STANDBY);
+    primary.awaitStatus(
+        status -> status.getState() == ServiceState.STANDBY && status.areAllNodesActive());
+    standby.awaitStatus(ClusterStatus::isHealthy);
     http.awaitStatus("/v1/accounts/5", 200);
   }
 
@@ -114,7 +118,7 @@ class StandbyProcedureTest {
         .isEqualTo("accepted");
     east.runCommand("switchover", getPath(west), "--timeout=1").assertExitCode(1);
     east.runCommand("down").assertExitCode(0);
-    west.runCommand("up").assertExitCode(0);
+    west.runCommand("up", "--no-restart").assertExitCode(0);
   }
 
   private void promoteStandby(GatewayProcess gateway) throws Exception {

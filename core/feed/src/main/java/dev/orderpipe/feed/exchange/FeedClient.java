@@ -112,6 +112,7 @@ public final class FeedClient {
         || environment.getClock().getMonotonicNs() < nextSearchNs) {
       return false;
     }
+    long startNs = environment.getClock().getMonotonicNs();
     if (searchClient == null) {
       searchClient = createCopy();
       searchClient.setTimeoutMs(SEARCH_TIMEOUT_MS);
@@ -123,7 +124,9 @@ public final class FeedClient {
       // The other site may be lost. The next search asks another of its sequencers.
     }
     searchSlot = (searchSlot + 1) % NodeId.GROUP_SIZE;
-    nextSearchNs = environment.getClock().getMonotonicNs() + SEARCH_INTERVAL_NS;
+    long endNs = environment.getClock().getMonotonicNs();
+    // Timeouts at a lost primary must leave a subscriber of the standby most of its time.
+    nextSearchNs = endNs + Math.max(SEARCH_INTERVAL_NS, isOutage ? 0 : 10 * (endNs - startNs));
     return getSite().siteId() != current.siteId();
   }
 

@@ -138,8 +138,7 @@ final class EntryFetcher implements AutoCloseable {
    * status}.
    */
   private final class Range implements Worker.Job {
-    final Worker worker =
-        environment.createWorker("site-fetcher", Environment.Priority.BACKGROUND);
+    final Worker worker = environment.createWorker("site-fetcher", Environment.Priority.BACKGROUND);
     final FeedClient client = feed.createCopy();
     final BulkMessage entries = new BulkMessage();
     final Buffer buffer = new Buffer(0);

@@ -45,14 +45,19 @@ final class LagMeter {
 
   long computeLagMillis(long primaryClockMicros, long nowNs) {
     if (standbyTimestampMicros == UNKNOWN) {
-      return TimeUnit.NANOSECONDS.toMillis(nowNs - Math.max(startNs, caughtUpNs));
+      return computeAgeMillis(Math.max(startNs, caughtUpNs), nowNs);
     }
     long lagMillis = TimeUnit.MICROSECONDS.toMillis(primaryClockMicros - standbyTimestampMicros);
     long sinceCaughtUpMillis =
-        caughtUpNs == UNKNOWN ? Long.MAX_VALUE : TimeUnit.NANOSECONDS.toMillis(nowNs - caughtUpNs);
+        caughtUpNs == UNKNOWN ? Long.MAX_VALUE : computeAgeMillis(caughtUpNs, nowNs);
     // A negative lag shows that the primary's clock was set back.
     return lagMillis < 0 && caughtUpNs != UNKNOWN
         ? sinceCaughtUpMillis
         : Math.clamp(lagMillis, 0, sinceCaughtUpMillis);
+  }
+
+  /** {@code nowNs} is the start of the cycle, so a message of that cycle can be newer. */
+  private static long computeAgeMillis(long timeNs, long nowNs) {
+    return TimeUnit.NANOSECONDS.toMillis(Math.max(0, nowNs - timeNs));
   }
 }

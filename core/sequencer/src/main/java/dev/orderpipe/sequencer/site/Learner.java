@@ -34,7 +34,8 @@ public final class Learner implements LogAppender {
   private static final int PROMOTION_GENERATION_STEP = 2;
 
   // The log reports each return from the first lag to the second.
- private static final long HIGH_LAG_MILLIS = 5000; private static final long LOW_LAG_MILLIS = 1000;
+  private static final long HIGH_LAG_MILLIS = 5000;
+  private static final long LOW_LAG_MILLIS = 1000;
 
   private final ReplicatedLog log;
   private final ClusterMonitor monitor;

@@ -38,6 +38,14 @@ class LagMeterTest {
     assertThat(computeLagMillis(/* clockMillis= */ 0, 3000)).isEqualTo(3000);
   }
 
+  @Test
+  void aStatusMayBeNewerThanTheStartOfTheCycle() {
+    meter.recordCaughtUp(9_000_000);
+    meter.setStandbyTimestamp(0);
+
+    assertThat(computeLagMillis(HOUR_MILLIS, /* nowMillis= */ 2)).isZero();
+  }
+
   private long computeLagMillis(long clockMillis, long nowMillis) {
     return meter.computeLagMillis(clockMillis * 1000, nowMillis * 1_000_000);
   }

@@ -1,6 +1,7 @@
 package dev.orderpipe.simulator.site;
 
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.cluster.Draws;
@@ -20,6 +21,9 @@ public final class SiteFaults {
   private static final Logger LOG = LoggerFactory.getLogger(SiteFaults.class);
   private static final int MAX_DURATION_MS = 4000;
 
+  /** Outlasts the log and the memory of the feed, so that a standby needs the audit files. */
+  private static final int MAX_CUT_MS = 40_000;
+
   /** A node of either site. */
   public record Target(
       NodeId id,
@@ -27,6 +31,7 @@ public final class SiteFaults {
       Supplier<SimulatedProcess> process,
       BooleanSupplier isLeader,
       Runnable powerLoss,
+      Supplier<SimulatedDisk> dataDisk,
       Runnable start) {
     public static List<Target> listTargets(SimulatedSite site) {
       return site.nodes().stream()
@@ -38,6 +43,7 @@ public final class SiteFaults {
                       node::getProcess,
                       () -> site.findLeader().filter(node::equals).isPresent(),
                       node::losePower,
+                      node::getDataDisk,
                       node::startIfDown))
           .toList();
     }
@@ -47,6 +53,7 @@ public final class SiteFaults {
     LEADER_CRASH,
     LEADER_PAUSE,
     NODE_CRASH,
+    DISK_LOSS,
     MACHINE_POWER_LOSS,
     STAGE_CRASH,
     SITE_PAUSE,
@@ -72,7 +79,9 @@ public final class SiteFaults {
   public void scheduleFault(List<Target> first, List<Target> second, Duration maxDelay) {
     activeCount++;
     boolean hitsFirst = second.isEmpty() || random.nextBoolean();
-    Kind kind = Draws.drawElement(random, List.of(Kind.values()));
+    Kind drawn = Draws.drawElement(random, List.of(Kind.values()));
+    // Two lost disks of one stage can be the only ones with the stable checkpoint.
+    Kind kind = drawn == Kind.DISK_LOSS && activeCount > 1 ? Kind.NODE_CRASH : drawn;
     Duration delay =
         Duration.ofNanos(
             1000L * Draws.drawLogUniform(random, 100, (int) (maxDelay.toNanos() / 1000)));
@@ -83,7 +92,9 @@ public final class SiteFaults {
           LOG.info("{} at the site of {}", kind, site.getFirst().name());
           Runnable end = startFault(kind, site, hitsFirst ? second : first);
           simulation.schedule(
-              Duration.ofMillis(Draws.drawLogUniform(random, 10, MAX_DURATION_MS)),
+              Duration.ofMillis(
+                  Draws.drawLogUniform(
+                      random, 10, kind == Kind.LINK_CUT ? MAX_CUT_MS : MAX_DURATION_MS)),
               () -> {
                 LOG.info("{} ends", kind);
                 end.run();
@@ -120,7 +131,7 @@ public final class SiteFaults {
                 target ->
                     switch (kind) {
                       case LEADER_CRASH, LEADER_PAUSE -> target.isLeader().getAsBoolean();
-                      case NODE_CRASH -> target.id().equals(drawn);
+                      case NODE_CRASH, DISK_LOSS -> target.id().equals(drawn);
                       case MACHINE_POWER_LOSS -> target.id().slot() == drawn.slot();
                       case STAGE_CRASH -> target.id().role() == drawn.role();
                       default -> true;
@@ -131,6 +142,12 @@ public final class SiteFaults {
           targets.forEach(target -> target.process().get().crash());
       case MACHINE_POWER_LOSS, SITE_POWER_LOSS ->
           targets.forEach(target -> target.powerLoss().run());
+      case DISK_LOSS ->
+          targets.forEach(
+              target -> {
+                target.powerLoss().run();
+                target.dataDisk().get().erase();
+              });
       case LEADER_PAUSE, SITE_PAUSE -> {
         List<SimulatedProcess> processes =
             targets.stream().map(target -> target.process().get()).toList();

@@ -87,11 +87,6 @@ public final class SiteNode {
     proofDisk.erase();
   }
 
-  public void loseDisk() {
-    losePower();
-    dataDisk.erase();
-  }
-
   @Override
   public String toString() {
     return name + ": " + getStatus().map(NodeStatus::toString).orElse("down");

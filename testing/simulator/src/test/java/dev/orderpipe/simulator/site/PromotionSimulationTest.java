@@ -2,16 +2,21 @@ package dev.orderpipe.simulator.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.chaos.fault.WrongDecisionMachine;
 import dev.orderpipe.client.DataLoss;
 import dev.orderpipe.client.Result;
+import dev.orderpipe.node.NodeHooks;
 import dev.orderpipe.node.site.SiteOperation.Plan;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.site.Admission;
 import dev.orderpipe.protocol.site.SiteRole;
 import dev.orderpipe.protocol.site.Timeline;
 import dev.orderpipe.protocol.slot.SiteMessage.Status;
+import dev.orderpipe.replica.stage.StateMachine;
+import dev.orderpipe.sequencer.site.SiteMetrics;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.cluster.ClusterSpec;
 import dev.orderpipe.simulator.site.SimulatedSite.Template;
@@ -28,6 +33,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -103,6 +109,49 @@ class PromotionSimulationTest {
     for (int i = 0; i < gateways.size(); i++) {
       checkRetries(gateways.get(i), lostNumbers.get(i));
     }
+  }
+
+  @Test
+  void aStandbyWhoseStateDiffersStopsAtTheCheckpointAndIsNotSwitchedTo() throws IOException {
+    startSites(/* seed= */ 1);
+    ClusterConfig config = SimulatedSite.createConfig(primary.config(), 2);
+    long wrongFrom = tree.getLastSequence(primary.config().getSiteId());
+    standby =
+        SimulatedSite.createStandby(
+            template,
+            primary.config(),
+            config,
+            node ->
+                new NodeHooks() {
+                  @Override
+                  public StateMachine decorateStateMachine(StateMachine machine) {
+                    return new WrongDecisionMachine(
+                        machine,
+                        node.role(),
+                        sequence -> node.role() == Role.RISK && sequence > wrongFrom);
+                  }
+                });
+    standby.startAll();
+
+    awaitCondition(
+        "the standby has diverged",
+        () ->
+            standby
+                .findLeader()
+                .filter(
+                    leader ->
+                        leader.getProcess().getMetrics().register(SiteMetrics.DIVERGED).get() == 1)
+                .isPresent());
+    long endNs = simulation.getNowNs() + Duration.ofSeconds(3).toNanos();
+    simulation.runFor(Duration.ofSeconds(1));
+    Status status =
+        operator
+            .runPlanUntil(primary.config(), Plan.seal(), () -> simulation.getNowNs() > endNs)
+            .findStatus(0)
+            .orElseThrow();
+
+    assertThat(status.getRole()).isEqualTo(SiteRole.PRIMARY);
+    assertThat(status.lagMillis()).isGreaterThan(2000);
   }
 
   private void startSites(long seed) throws IOException {

@@ -27,5 +27,4 @@ queue takes as much longer to drain, and new requests are refused meanwhile.
 that end, the gateway sees the same arrivals and replies as in a lasting overload. Admitting the request in one admits it in the
 other, where it waits for 4.5 s in the test's case.
 
-**Tests.** In `OverloadDetectorTest`: `slowdownWithinTheDelayLimitRefusesNothing` and
-`lastingOverloadIsRefusedOnceANewRequestWouldExceedTheDelayLimit`. `severeSlowdownWithinTheDelayLimitRefusesNothing` is expected to fail.
+**Since replaced** by the rules of [admission](admission.md), which tell the two cases apart.

@@ -1,0 +1,47 @@
+# Admission under overload
+
+**Problem.** At `202164c2`, one flooding gateway raised the other gateways' delay from 3 ms to 23 to 357 ms. At three times the capacity, decided
+requests waited 1.9 s, cancels were refused, and the leader changed five times. A slowdown of half a second [refused requests](bug-refusals-in-slowdown.md).
+
+## The window
+
+The leader already served its queues in turn. But a session could have 16,384 unanswered requests, and the pipeline behind the leader is first in,
+first out. So the limit must apply before the stamp, and it needs feedback within a millisecond. Only the last option was built.
+
+| Option | Assessment |
+|---|---|
+| A smaller flow window at the leader | Replicas report every 4,096 records, which is 3 ms at the capacity. Each report costs three datagrams |
+| The gateway compares its round trip with the lowest one | A lasting rise of the delay, as after the loss of the nearer follower, would cap a gateway for good |
+| The same with a minimum that expires | Several flooding gateways take each other's queue for the base delay, unless they drain at the same moment |
+| **The lowest round trip plus the leader's present commit delay is the base delay** | Chosen. The commit delay follows disks, followers and cores, and contains no queue of the stages |
+
+`WindowController` sets the limit to the session's rate times that base delay, plus 512. This is the rule of FAST TCP: each flooding session keeps 512
+requests queued, so all get equal rates, and a session with fewer unanswered requests is never limited. The gateway applies the rule itself.
+The leader's credit, turns and flow window still bound one that does not.
+
+## Refusals
+
+Until a slowdown ends, its backlog grows exactly like an overload's, so the earlier rules on that growth had to get one of the two wrong. The cause differs,
+though: in an overload the load has risen, and in a slowdown the service has fallen. A gateway sees both, because its replies' sequence numbers count
+all sessions' requests. `OverloadDetector` has two ways into one state:
+
+- The oldest queued request has waited for `maxQueueDelay`.
+- For 100 ms the backlog grows, the load is 1.5 times that of the recent seconds, and the partition is as fast as ever. This needs 1,000,000
+  decided requests first, because a slow start looks the same.
+
+On entering it, the gateway refuses its queued requests, and then keeps half a window. Cancels and venue events are exempt.
+
+| Wrong guess | What happened |
+|---|---|
+| The session's highest rate ever is the baseline | The gateway that had funded the accounts saw no surge, and the p99 of decided requests was 1,096 ms. The baseline now decays |
+| Four samples of 20 ms exclude a burst | One of 50 ms touched four. It takes five |
+| A bounded window keeps the leader from looking slow | Its round trips were still 5 to 14 ms longer than its followers', and it handed over twice in 5 s. Gateways now report saturation, which suspends handovers |
+| The standard traffic can show that cancels pass | 45% of it are cancels, also of refused orders, which alone exceed the capacity at three times the load. `bench` no longer sends those |
+
+A load that creeps beyond the capacity is still refused only after `maxQueueDelay`.
+
+## Clients of one gateway
+
+A gateway's requests keep their order, so a flooding FIX session kept up to 16,384 requests in front of the others. A queue per client would have to copy
+and own the requests. Instead, `RequestQuota` pauses the sessions with more than the mean number of unanswered requests while the library's backlog exceeds
+its window. With several partitions a pause would delay the healthy ones, so the fixed quota remains the only limit there. Only a unit test covers this.

@@ -19,23 +19,12 @@ import org.junit.jupiter.api.Test;
 class SaturatedRejoinTest {
   private static final int TIMEOUT_SECONDS = 15;
 
-  @Test
-  void machineWithSpareCapacityRejoins() throws IOException {
-    assertThat(restartMachine(50_000)).isEmpty();
-  }
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster;
+  private final List<SimulatedNode> machine;
 
-  @Test
-  @KnownIssue(
-      cause = "the request rate is not limited for a joining node",
-      failure = "Expecting empty but was: .sequencer-3, order-3, risk-3, reply-3")
-  void saturatedMachineRejoins() throws IOException {
-    assertThat(restartMachine(400_000)).isEmpty();
-  }
-
-  /** Returns the nodes that are not readmitted within the timeout. */
-  private static List<NodeId> restartMachine(long datagramCostNs) throws IOException {
-    Simulation simulation = new Simulation(1);
-    SimulatedCluster cluster =
+  SaturatedRejoinTest() throws IOException {
+    cluster =
         new SimulatedCluster(
             simulation,
             ClusterSpec.createDefault(1, 3),
@@ -45,7 +34,44 @@ class SaturatedRejoinTest {
     progress.awaitLoadStart();
     progress.awaitFullMembership();
     NodeId leader = cluster.findLeader(0).orElseThrow().getConfig().id();
-    List<SimulatedNode> machine = cluster.getMachine(leader.getPeer(0).slot());
+    machine = cluster.getMachine(leader.getPeer(0).slot());
+  }
+
+  @Test
+  void machineWithSpareCapacityRejoins() {
+    assertThat(restartMachine(50_000)).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      cause = "the request rate is not limited for a joining node",
+      failure = "Expecting empty but was: .sequencer-3, order-3, risk-3, reply-3")
+  void saturatedMachineRejoins() {
+    assertThat(restartMachine(400_000)).isEmpty();
+  }
+
+  /** At 50 us per datagram, the machine is ejected for lag even without a restart. */
+  @Test
+  void machineThatBarelySustainsTheLoadRejoinsAndStays() {
+    assertThat(restartMachine(40_000)).isEmpty();
+
+    for (int i = 0; i < 5; i++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      assertThat(listEjectedNodes(cluster)).isEmpty();
+    }
+  }
+
+  @Test
+  void saturatedMachineCannotStayAMemberEither() {
+    cluster.getHost(machine.getFirst()).getCore().setDatagramCostNs(400_000);
+
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(listEjectedNodes(cluster)).hasSameSizeAs(machine);
+  }
+
+  /** Returns the nodes that are not readmitted within the timeout. */
+  private List<NodeId> restartMachine(long datagramCostNs) {
     machine.forEach(SimulatedNode::crash);
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(listEjectedNodes(cluster)).hasSameSizeAs(machine);

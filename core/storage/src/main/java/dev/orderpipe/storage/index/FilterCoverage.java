@@ -36,8 +36,11 @@ final class FilterCoverage {
    * precede any merge step, which would take segments from a locator that is still to be added.
    */
   Worker.@Nullable Task<Range> createStep(LocatorSet locators) {
-    int firstRun = locators.getRunCount() >>> RunFilter.LEVEL << RunFilter.LEVEL;
-    if (firstRun > covered.first() && canRestart(locators)) {
+    // No merge has begun before the first start, so a loaded table need not wait for its merges.
+    int firstRun = locators.countRunsFromLevel(RunFilter.LEVEL);
+    if (firstRun > covered.first()
+        && locators.getRunCount() >= MIN_RUN_COUNT
+        && (covered.equals(NO_RUNS) || !hasFilteredMerge(locators))) {
       covered = NO_RUNS;
       return () -> {
         filter.clear();
@@ -64,12 +67,8 @@ final class FilterCoverage {
     };
   }
 
-  /** No merge has begun before the first start, so a loaded table does not wait for its merges. */
-  private boolean canRestart(LocatorSet locators) {
+  private static boolean hasFilteredMerge(LocatorSet locators) {
     LocatorMerge merge = locators.getSmallestMerge();
-    return locators.getRunCount() >= MIN_RUN_COUNT
-        && (covered.equals(NO_RUNS)
-            || merge == null
-            || merge.getOutput().getRuns().level() > RunFilter.LEVEL);
+    return merge != null && merge.getOutput().getRuns().level() <= RunFilter.LEVEL;
   }
 }

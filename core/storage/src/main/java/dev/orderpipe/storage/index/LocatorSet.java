@@ -46,6 +46,17 @@ final class LocatorSet {
     return runCount;
   }
 
+  /** Returns the number of leading runs that are merged into locators of at least {@code level}. */
+  int countRunsFromLevel(int level) {
+    int count = runCount;
+    for (Locator locator : locators) {
+      if (locator.getRuns().level() < level) {
+        count = Math.min(count, locator.getRuns().first());
+      }
+    }
+    return count;
+  }
+
   void countSearches(int keyCount) {
     searchCount += keyCount;
   }

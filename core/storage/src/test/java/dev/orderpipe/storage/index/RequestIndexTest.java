@@ -130,6 +130,19 @@ class RequestIndexTest {
     checked.applyBatch(checked.listKeys().subList(0, 1000));
   }
 
+  /** Each key that passes the filter reads one evicted segment of each of the 17 locators. */
+  @Test
+  void filterOfALoadedTableCoversTheLocatorsWhoseMergesACatchUpDefers() throws IOException {
+    checked = new CheckedIndex(host, new StorageSettings(10, 4, 0));
+    host.getStore().getTurns().setCatchingUp(true);
+    insertRuns(/* tableId= */ 0, UNFILTERED_RUN_COUNT + 2);
+
+    checked.load(checked.takeSnapshot(), checked.copyModel());
+    insertRuns(/* tableId= */ 0, 1);
+
+    assertThat(countReadsOfNewKeys(/* tableId= */ 0)).isBetween(17L, 17L * 100 / 3);
+  }
+
   @Test
   void newKeysRarelyReadTheDisk() throws IOException {
     checked.applyBatch(createKeys(100 * RUN_ENTRIES));

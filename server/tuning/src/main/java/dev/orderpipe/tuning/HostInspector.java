@@ -139,7 +139,7 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
         nodesPerCore > MAX_UNSATURATED_THREADS_PER_CORE || sharesHost || coreCount == 1
             ? Duration.ZERO
             : WARM_UP_LIMIT,
-        selectJvmOptionFiles(name, isSmall));
+        selectJvmOptionFiles(name, isSmall, isSaturated ? nodesPerCore : 0));
   }
 
   private PollingSettings selectNodePolling(
@@ -212,13 +212,15 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
         .toList();
   }
 
-  private List<String> selectJvmOptionFiles(ProfileName name, boolean isSmall) {
-    if (!isSmall) {
-      return name == ProfileName.DEDICATED ? List.of("node", "dedicated-node") : List.of("node");
+  private List<String> selectJvmOptionFiles(
+      ProfileName name, boolean isSmall, double nodesPerSaturatedCore) {
+    if ((isSmall && coreCount == 1) || nodesPerSaturatedCore >= Role.ALL.size()) {
+      return List.of("node", "small-node", "saturated-node");
     }
-    return coreCount == 1
-        ? List.of("node", "small-node", "one-core-node")
-        : List.of("node", "small-node");
+    if (isSmall) {
+      return List.of("node", "small-node");
+    }
+    return name == ProfileName.DEDICATED ? List.of("node", "dedicated-node") : List.of("node");
   }
 
   /** A moved node may start before the rest of its chain is assigned to this machine. */

@@ -132,6 +132,32 @@ class HostInspectorTest {
     assertThat(HostInspector.yieldsTimeSlice(version)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1, 1, saturated-node",
+    "1, 2, small-node",
+    "1, 4, dedicated-node",
+    "3, 4, node",
+    "4, 4, saturated-node",
+    "16, 4, saturated-node"
+  })
+  void omitsTheOptimizingCompilerWithAtMostOneCorePerPartition(
+      int partitionCount, int coreCount, String expectedOptionFile) {
+    ClusterConfig config =
+        ClusterConfig.createDefault(1, 16, 1, Placement.placeNodes(HOSTS, 9100, partitionCount));
+    assertThat(selectProfile(config, coreCount).jvmOptionFiles()).endsWith(expectedOptionFile);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 4, 0", "1, 1, 6", "8, 4, 12", "16, 4, 15"})
+  void spacesRoundsByTheNodesPerCore(int partitionCount, int coreCount, long expectedMs) {
+    ClusterConfig config =
+        ClusterConfig.createDefault(1, 16, 1, Placement.placeNodes(HOSTS, 9100, partitionCount));
+    TuningProfile.Timers timers = selectProfile(config, coreCount).timers();
+    assertThat(timers.minRoundInterval().toMillis()).isEqualTo(expectedMs);
+    assertThat(timers.defersWakeUps()).isEqualTo(expectedMs > 0);
+  }
+
   private static ClusterConfig createConfig(int hostCount) {
     return ClusterConfig.createDefault(
         1, 1, 1, Placement.placeNodes(HOSTS.subList(0, hostCount), 9100, 1));

@@ -8,6 +8,7 @@ import dev.orderpipe.workload.RequestValues;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ public final class ModelControls {
   private ModelLimits firmLimits = ModelLimits.NONE;
   private long maxPriceAgeMicros = DEFAULT_MAX_PRICE_AGE_MICROS;
   private boolean hasInstruments;
+  private @Nullable Boolean assumedDuplicate;
 
   ModelControls() {}
 
@@ -97,6 +99,11 @@ public final class ModelControls {
     throttles.compute(
         client,
         (_, _) -> ordersPerSecond == 0 ? null : new Throttle(ordersPerSecond, new Window()));
+  }
+
+  /** Unless it is null, {@code isDuplicate} replaces the windows of duplicates from now on. */
+  public void assumeDuplicate(@Nullable Boolean isDuplicate) {
+    assumedDuplicate = isDuplicate;
   }
 
   public void setVenueConfirmation(boolean isEnabled) {
@@ -169,7 +176,9 @@ public final class ModelControls {
   Reason checkRates(RequestValues request, ModelOrder order, int maxDuplicates) {
     Window duplicates =
         maxDuplicates == 0 ? null : duplicateWindows.get(OrderValues.of(order, request));
-    if (duplicates != null && duplicates.getCount(request.timeMicros) >= maxDuplicates) {
+    boolean isDuplicate =
+        duplicates != null && duplicates.getCount(request.timeMicros) >= maxDuplicates;
+    if (maxDuplicates != 0 && Objects.requireNonNullElse(assumedDuplicate, isDuplicate)) {
       return Reason.DUPLICATE_ORDER;
     }
     Throttle throttle = throttles.get(request.client);

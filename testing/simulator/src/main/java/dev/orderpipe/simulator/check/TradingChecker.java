@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +49,9 @@ public final class TradingChecker {
   private final SortedMap<String, Long> decisionCounts = new TreeMap<>();
   private final FillTotalsModel fills = new FillTotalsModel();
   private final TableBounds tables = new TableBounds();
+
+  private long previousTimeMicros;
+  private long revisitEndMicros;
 
   TradingChecker() {
     model.setCloseListener(fills::closeOrder);
@@ -113,6 +117,10 @@ public final class TradingChecker {
     if (reason.outcome() == Outcome.ACCEPTED) {
       fills.observeRequest(values, model.findNamedOrder(values));
     }
+    model
+        .getControls()
+        .assumeDuplicate(
+            mayRevisitWindow(origin.timeMicros) ? reason == Reason.DUPLICATE_ORDER : null);
     boolean isOrder = request.type() == RecordType.ORDER || request.type() == RecordType.REPLACE;
     Reason expected =
         isOrder || tableState == Reason.OK
@@ -152,18 +160,34 @@ public final class TradingChecker {
     ModelOrder order = findOrder(request.account(), request.orderId(), 0);
     String symbol = order == null ? request.symbol() : order.getState().symbol();
     int multiplier = model.getControls().getMultiplier(symbol);
+    double quantity = Quantities.toDecimal(request.quantity()).doubleValue();
+    double price = Prices.toDecimal(request.priceOrAmount()).doubleValue() * multiplier;
     boolean mayCover = request.side() == Side.BUY || request.type() == RecordType.REPLACE;
     return DoubleStream.of(
-            Quantities.toDecimal(request.quantity()).doubleValue(),
+            quantity,
             Quantities.toDecimal(order == null ? 0 : order.getState().openQuantity()).doubleValue(),
             Quantities.toDecimal(order == null ? 0 : order.getState().filledQuantity())
                 .doubleValue(),
-            Prices.toDecimal(request.priceOrAmount()).doubleValue() * multiplier,
+            price,
+            // The totals of the group and the partition must fit too.
+            quantity * price,
             Prices.toDecimal(model.getControls().getReferencePrice(symbol)).doubleValue()
                 * multiplier,
             // The credit of the smallest short position.
             mayCover ? Prices.toDecimal(account.filledExposure()).doubleValue() * 1e6 : 0)
         .anyMatch(operand -> operand >= MIN_EXTREME_OPERAND);
+  }
+
+  /**
+   * Returns whether the clock has stepped back, so that an ended window may or may not hold again.
+   */
+  private boolean mayRevisitWindow(long timeMicros) {
+    if (timeMicros < previousTimeMicros) {
+      revisitEndMicros =
+          Math.max(revisitEndMicros, previousTimeMicros + TimeUnit.SECONDS.toMicros(2));
+    }
+    previousTimeMicros = timeMicros;
+    return timeMicros < revisitEndMicros;
   }
 
   /** An order has reserved every row that a fill within its open quantity needs. */

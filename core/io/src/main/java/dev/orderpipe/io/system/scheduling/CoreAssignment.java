@@ -8,8 +8,8 @@ import java.util.List;
  * The processors of one node's threads. All nodes of a machine compute the same division.
  *
  * @param polling the one processor of this node's polling thread
- * @param pollingOverflow those of that thread while it starves on {@code polling}; empty if it
- *     stays
+ * @param pollingOverflow those of that thread while it starves on {@code polling}; empty if it is
+ *     never promoted
  * @param background those of its other threads
  * @param overflow those of a thread that starves on {@code background}
  * @param isIsolated whether {@code background} excludes the processors of all polling threads
@@ -54,18 +54,22 @@ record CoreAssignment(
     int index = settings.ownCoreIndex();
     int pollingIndex = Math.max(index / 2, index - pairCount);
     // On a saturated machine, the first thread of each pair, which is the busiest, keeps the pair's
-    // processor to itself. The other threads share the rest.
+    // processor to itself. The second thread and the workers share the rest with the exclusive
+    // threads, which stay pinned.
     BitSet pairProcessors =
         createMask(processors.subList(backgroundCount, backgroundCount + pairCount));
     BitSet pollingOverflow = new BitSet();
     boolean isExclusive = index >= 2 * pairCount;
-    if (pairCount > 0 && (isExclusive || index % 2 == 1)) {
+    BitSet polling = createMask(List.of(processors.get(backgroundCount + pollingIndex)));
+    if (pairCount > 0 && isExclusive) {
+      pollingOverflow.or(polling);
+    } else if (pairCount > 0 && index % 2 == 1) {
       pollingOverflow.or(allowed);
       pollingOverflow.andNot(pairProcessors);
     }
     overflow.andNot(pairProcessors);
     return new CoreAssignment(
-        createMask(List.of(processors.get(backgroundCount + pollingIndex))),
+        polling,
         pollingOverflow,
         createMask(processors.subList(0, backgroundCount)),
         overflow,

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * polling thread spins only on an exclusive core. Otherwise it blocks between cycles, and a spinner
  * in the idle class keeps the core from halting.
  *
- * <p>A thread that starves in this layout is promoted: it may use other cores, and does not spin.
- * So the threads of a saturated machine share its cores. See journal/own-core.md.
+ * <p>A thread that starves in this layout is promoted: it does not spin, and uses other cores
+ * unless its own is exclusive. So the threads of a saturated machine share its cores. See
+ * journal/own-core.md.
  */
 public final class OwnCore implements AutoCloseable {
   /** Below the workers, but high enough to release the JVM's locks soon. */
@@ -81,7 +82,7 @@ public final class OwnCore implements AutoCloseable {
           cores.isExclusive() ? MAX_EXCLUSIVE_WAIT_SHARE : MAX_ISOLATED_WAIT_SHARE,
           MAX_POLLING_PROMOTION_NS);
     }
-    if (!cores.isExclusive()) {
+    if (!cores.isExclusive() || !cores.pollingOverflow().isEmpty()) {
       // The new thread inherits the pinning.
       spinner =
           new CoreSpinner(
@@ -97,7 +98,10 @@ public final class OwnCore implements AutoCloseable {
     return claimed && cores.isExclusive() && !isPromoted;
   }
 
-  /** Returns whether the polling thread has left its core, because the machine is saturated. */
+  /**
+   * Returns whether the polling thread has starved recently, so that the machine counts as
+   * saturated.
+   */
   public boolean isPromoted() {
     return isPromoted;
   }
@@ -115,7 +119,8 @@ public final class OwnCore implements AutoCloseable {
   }
 
   public void preventHalt() {
-    if (spinner != null && !isPromoted) {
+    // A promoted thread with an exclusive core blocks there, and one of a pair has left its core.
+    if (spinner != null && isPromoted == cores.isExclusive()) {
       spinner.extendSpinning();
     }
   }

@@ -1,5 +1,7 @@
 package dev.orderpipe.audit;
 
+import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -8,7 +10,13 @@ import java.util.regex.Pattern;
  * Removing that restores any text. Not thread-safe.
  */
 public final class SpreadsheetText {
-  private static final String MONTH = "(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*";
+  private static final String MONTH_PREFIXES = "jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec";
+  private static final String MONTH = "(?:" + MONTH_PREFIXES + ")[a-z]*";
+
+  /** How a word in a value can start. Testing that first spares most texts from the slow patterns. */
+  private static final Set<String> WORD_PREFIXES = Set.of((MONTH_PREFIXES + "|tru|fal|e|a|p|am|pm").split("\\|"));
+
+  private static final int PREFIX_LENGTH = 3;
 
   /** The start of a text that may be read as a formula, number, date or truth value. */
   private static final Pattern CONVERTIBLE_TEXT =
@@ -29,11 +37,24 @@ public final class SpreadsheetText {
   private final Matcher convertibleName = CONVERTIBLE_NAME.matcher("");
 
   public String protectText(String text) {
-    return convertibleText.reset(text).lookingAt() ? "'" + text : text;
+    return mayBeValue(text, 0) && convertibleText.reset(text).lookingAt() ? "'" + text : text;
   }
 
   /** Leaves a name such as {@code 5DB-10042-1} unchanged, because files are joined on it. */
   public String protectAccountName(String name) {
-    return convertibleName.reset(name).matches() ? "'" + name : name;
+    int wordStart = 0;
+    while (wordStart < name.length() && !Character.isLetter(name.charAt(wordStart))) {
+      wordStart++;
+    }
+    return mayBeValue(name, wordStart) && convertibleName.reset(name).matches() ? "'" + name : name;
+  }
+
+  /** Returns false if a word starts at {@code start} that no value contains. */
+  private static boolean mayBeValue(String text, int start) {
+    int end = start;
+    while (end < Math.min(text.length(), start + PREFIX_LENGTH) && Character.isLetter(text.charAt(end))) {
+      end++;
+    }
+    return end == start || WORD_PREFIXES.contains(text.substring(start, end).toLowerCase(Locale.ROOT));
   }
 }

@@ -1,5 +1,6 @@
 package dev.orderpipe.backup;
 
+import dev.orderpipe.audit.CsvWriter;
 import dev.orderpipe.audit.Exports;
 import dev.orderpipe.audit.OfflineStage;
 import dev.orderpipe.control.state.RestorePoint;
@@ -16,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.commons.csv.CSVPrinter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +28,11 @@ public final class AccountExport {
   public record Summary(int partition, long sequence, long accountCount) {}
 
   private final Cluster cluster;
-  private final CSVPrinter accountOutput;
-  private final @Nullable CSVPrinter positionOutput;
+  private final CsvWriter accountOutput;
+  private final @Nullable CsvWriter positionOutput;
 
   private AccountExport(
-      Cluster cluster, CSVPrinter accountOutput, @Nullable CSVPrinter positionOutput) {
+      Cluster cluster, CsvWriter accountOutput, @Nullable CsvWriter positionOutput) {
     this.cluster = cluster;
     this.accountOutput = accountOutput;
     this.positionOutput = positionOutput;
@@ -47,10 +47,10 @@ public final class AccountExport {
     try {
       Path rows = workDirectory.resolve("accounts.csv");
       Path positionRows = workDirectory.resolve("positions.csv");
-      try (CSVPrinter accounts = Exports.CSV_FORMAT.print(Files.newBufferedWriter(rows));
-          CSVPrinter positions = Exports.CSV_FORMAT.print(Files.newBufferedWriter(positionRows))) {
-        accounts.printRecord(AccountRows.ACCOUNT_HEADER);
-        positions.printRecord(AccountRows.POSITION_HEADER);
+      try (CsvWriter accounts = new CsvWriter(Files.newOutputStream(rows));
+          CsvWriter positions = new CsvWriter(Files.newOutputStream(positionRows))) {
+        accounts.writeRow(AccountRows.ACCOUNT_HEADER.toArray());
+        positions.writeRow(AccountRows.POSITION_HEADER.toArray());
         AccountExport export =
             new AccountExport(cluster, accounts, positionFile == null ? null : positions);
         for (int partition = 0; partition < requiredSequences.size(); partition++) {

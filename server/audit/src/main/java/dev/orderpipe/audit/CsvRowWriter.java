@@ -15,7 +15,7 @@ final class CsvRowWriter implements RowWriter {
 
   CsvRowWriter(OutputStream output) throws IOException {
     writer = new CsvWriter(output);
- writer.writeRow(AuditColumn.ALL.toArray());
+    writer.writeRow(AuditColumn.ALL.toArray());
   }
 
   @Override

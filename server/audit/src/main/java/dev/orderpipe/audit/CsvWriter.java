@@ -67,7 +67,8 @@ public final class CsvWriter implements Closeable, Flushable {
   private static boolean needsQuotes(String cell) {
     for (int index = 0; index < cell.length(); index++) {
       char character = cell.charAt(index);
-      if (character <= ',' && (character == ',' || character == '"' || character == '\n' || character == '\r')) {
+      if (character <= ','
+          && (character == ',' || character == '"' || character == '\n' || character == '\r')) {
         return true;
       }
     }

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens the destinations of exports. */
 public final class Exports {
-  
 
   private static final Set<PosixFilePermission> OWNER_ONLY =
       PosixFilePermissions.fromString("rw-------");

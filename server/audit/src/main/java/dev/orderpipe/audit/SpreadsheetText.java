@@ -13,8 +13,11 @@ public final class SpreadsheetText {
   private static final String MONTH_PREFIXES = "jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec";
   private static final String MONTH = "(?:" + MONTH_PREFIXES + ")[a-z]*";
 
-  /** How a word in a value can start. Testing that first spares most texts from the slow patterns. */
-  private static final Set<String> WORD_PREFIXES = Set.of((MONTH_PREFIXES + "|tru|fal|e|a|p|am|pm").split("\\|"));
+  /**
+   * How a word in a value can start. Testing that first spares most texts from the slow patterns.
+   */
+  private static final Set<String> WORD_PREFIXES =
+      Set.of((MONTH_PREFIXES + "|tru|fal|e|a|p|am|pm").split("\\|"));
 
   private static final int PREFIX_LENGTH = 3;
 
@@ -52,9 +55,11 @@ public final class SpreadsheetText {
   /** Returns false if a word starts at {@code start} that no value contains. */
   private static boolean mayBeValue(String text, int start) {
     int end = start;
-    while (end < Math.min(text.length(), start + PREFIX_LENGTH) && Character.isLetter(text.charAt(end))) {
+    while (end < Math.min(text.length(), start + PREFIX_LENGTH)
+        && Character.isLetter(text.charAt(end))) {
       end++;
     }
-    return end == start || WORD_PREFIXES.contains(text.substring(start, end).toLowerCase(Locale.ROOT));
+    return end == start
+        || WORD_PREFIXES.contains(text.substring(start, end).toLowerCase(Locale.ROOT));
   }
 }

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Shares one cluster session between the front ends, and routes each result to its listener. */
 public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCloseable {
-  private record Call(Request request, Consumer<Answer> listener) {}
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Call(byte[] savedRequest, Consumer<Answer> listener) {}
 
   /** Each connection has one call at a time, but that of a closed one remains until its answer. */
   private static final int MAX_PENDING_CALLS = 16_384;
@@ -40,6 +41,7 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
   /** The calls that the polling thread has yet to submit. */
   private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
 
+  private final Request callRequest = new Request();
   private final Environment environment;
   private final Gateway gateway;
 
@@ -97,7 +99,9 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
 
   @Override
   public void submitCall(Request request, Consumer<Answer> listener) {
-    calls.add(new Call(request, listener));
+    Call call = new Call(new byte[Request.SAVED_BYTES], listener);
+    request.saveTo(call.savedRequest);
+    calls.add(call);
     // Read after the insertion, so that either this thread or close() finds the call.
     if (isClosed) {
       refuseCalls();
@@ -220,7 +224,7 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
         pendingCallCount == MAX_PENDING_CALLS
             ? Reason.OVERLOADED
             : submitRequest(
-                call.request,
+                callRequest.restoreFrom(call.savedRequest),
                 result -> {
                   pendingCallCount--;
                   call.listener.accept(Answer.fromResult(result.copy()));

@@ -48,7 +48,8 @@ record ApiRequest(String method, URI uri, String authorization, String contentTy
 
   byte[] getJsonBody() {
     // A cross-site form cannot send this type, so it cannot use a browser's cached credentials.
-    if (!contentType.split(";", 2)[0].strip().equalsIgnoreCase(Response.JSON)) {
+    if (!contentType.equals(Response.JSON)
+        && !contentType.split(";", 2)[0].strip().equalsIgnoreCase(Response.JSON)) {
       throw new HttpError(HTTP_UNSUPPORTED_TYPE, "Content-Type must be " + Response.JSON);
     }
     if (body.length > Endpoint.MAX_MESSAGE_BYTES) {

@@ -4,7 +4,6 @@ import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_CLIENT_TIMEOUT;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.orderpipe.gateway.http.RequestHandler.Login;
 import dev.orderpipe.gateway.monitoring.ClientMetrics;
@@ -12,37 +11,24 @@ import dev.orderpipe.gateway.monitoring.ClientMetrics.Metric;
 import dev.orderpipe.gateway.monitoring.GatewayMetrics;
 import dev.orderpipe.gateway.net.ConnectionLimit;
 import dev.orderpipe.gateway.net.Endpoint;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
-import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseEncoder;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.AsciiString;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Duration;
-import java.util.Date;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -59,14 +45,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   /** Closing with unread input resets the connection, which can discard the response. */
   private static final Duration LINGER_TIMEOUT = Duration.ofSeconds(1);
-
-  /** No header of a response repeats any input. */
-  private static final HttpHeadersFactory RESPONSE_HEADERS =
-      DefaultHttpHeadersFactory.headersFactory().withValidation(false);
-
-  private record DateHeader(long epochSecond, AsciiString text) {}
-
-  private static volatile DateHeader date = new DateHeader(0, AsciiString.EMPTY_STRING);
 
   private enum State {
     IDLE,
@@ -95,7 +73,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   private @Nullable ClientMetrics clientMetrics;
   private boolean isAuthenticated;
 
-  /** Adds itself and Netty's codec to the pipeline of {@code channel}, which is registered. */
+  /** Adds itself and Netty's decoder to the pipeline of {@code channel}, which is registered. */
   HttpConnection(
       Channel channel,
       InetAddress host,
@@ -105,7 +83,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     this.channel = channel;
     this.handler = handler;
     this.metrics = metrics;
-    channel.pipeline().addLast(decoder, new HttpResponseEncoder(), this);
+    channel.pipeline().addLast(decoder, this);
     enterState(State.IDLE, Endpoint.READ_TIMEOUT);
     checkDeadline();
     permit = limit.addConnection(host, cause -> execute(() -> shutDown(cause)));
@@ -220,8 +198,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     keepsAlive = HttpUtil.isKeepAlive(head);
     assembler = new RequestAssembler(head);
     if (HttpUtil.is100ContinueExpected(head)) {
-      channel.writeAndFlush(
-          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      channel.writeAndFlush(ResponseEncoder.encodeContinue(channel.alloc()));
     }
   }
 
@@ -242,32 +219,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     }
     isClosing |= !keepsAlive;
     enterState(State.WRITING, Endpoint.READ_TIMEOUT);
-    FullHttpResponse message = encodeResponse(response);
+    ByteBuf message = ResponseEncoder.encodeResponse(response, isHead, isClosing, channel.alloc());
     isAuthenticated = false;
     isHead = false;
     channel.writeAndFlush(message).addListener(this::onResponseWritten);
-  }
-
-  private FullHttpResponse encodeResponse(Response response) {
-    byte[] body = response.body().getBytes(UTF_8);
-    FullHttpResponse message =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(response.status()),
-            isHead ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(body),
-            RESPONSE_HEADERS.newHeaders(),
-            EmptyHttpHeaders.INSTANCE);
-    message
-        .headers()
-        .add(HttpHeaderNames.DATE, formatDate())
-        .add(HttpHeaderNames.CONTENT_TYPE, response.contentType())
-        .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
-        .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-        .add(
-            HttpHeaderNames.CONNECTION,
-            isClosing ? HttpHeaderValues.CLOSE : HttpHeaderValues.KEEP_ALIVE);
-    response.headers().forEach(message.headers()::add);
-    return message;
   }
 
   private void onResponseWritten(Future<?> result) {
@@ -320,17 +275,5 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     } else if (isOverdue) {
       channel.close();
     }
-  }
-
-  @SuppressWarnings("JavaUtilDate") // Netty's formatter takes no Instant.
-  private static AsciiString formatDate() {
-    long epochMillis = System.currentTimeMillis();
-    DateHeader header = date;
-    if (header.epochSecond != epochMillis / 1000) {
-      String text = DateFormatter.format(new Date(epochMillis));
-      header = new DateHeader(epochMillis / 1000, new AsciiString(text));
-      date = header;
-    }
-    return header.text;
   }
 }

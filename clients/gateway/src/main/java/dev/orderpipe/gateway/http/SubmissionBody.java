@@ -31,10 +31,14 @@ record SubmissionBody(Submission submission, JsonFields fields) {
   private static final List<OrderCapacity> CAPACITIES =
       List.copyOf(EnumSet.range(OrderCapacity.AGENCY, OrderCapacity.AGENT_FOR_MEMBER));
 
+  /** A request takes kilobytes of buffers. */
+  private static final ThreadLocal<Request> REQUEST = ThreadLocal.withInitial(Request::new);
+
+  /** The result is valid until this thread's next call. */
   Request createRequest(Client client) {
     fields.checkNames(submission.fieldNames);
     long account = client.permissions().checkAccount(fields.getAccount("account"));
-    Request request = setContent(new Request(), account, fields.getString("id"));
+    Request request = setContent(REQUEST.get(), account, fields.getString("id"));
     if (fields.hasField("order_day")) {
       request.setOrderDay(fields.getTradingDay("order_day"));
     }

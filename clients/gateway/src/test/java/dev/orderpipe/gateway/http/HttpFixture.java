@@ -173,7 +173,9 @@ final class HttpFixture implements SharedPipeline {
   }
 
   private Answer createAnswer(Request request) {
-    submittedRequests.add(request);
+    byte[] saved = new byte[Request.SAVED_BYTES];
+    request.saveTo(saved);
+    submittedRequests.add(new Request().restoreFrom(saved));
     submittedDays.add(LibraryInternals.getTradingDay(request));
     return Objects.requireNonNullElse(
         answers.poll(),

@@ -1,11 +1,16 @@
 package dev.orderpipe.stages.table;
 
+import dev.orderpipe.io.Invariants;
 import java.util.Arrays;
 
 /**
  * Finds a key's row by extendible hashing: a directory maps the high bits of the hash of column 0
- * to a linear-probing bucket. A full bucket splits alone, so the index never rehashes in one step.
- * An entry holds the 32-bit hash above the row plus 1, and a vacant entry is 0.
+ * to a bucket. A full bucket splits alone, so the index never rehashes in one step.
+ *
+ * <p>A bucket consists of groups of 8 words: a header and 7 entries. An entry holds the 32-bit hash
+ * above the row plus 1, or is 0. The header has one byte per entry, with 7 bits of its hash, so that
+ * a search has no loop whose end would be mispredicted. Its highest byte counts the entries that
+ * found this group full, and are in a later one.
  *
  * <p>It is not replicated state. Each process has its own seed, so no client can choose keys that
  * collide, and the replicas split their buckets at different requests.
@@ -20,8 +25,18 @@ final class KeyIndex extends Slabs {
   private static final int MAX_BUCKET_SIZE = BUCKET_CAPACITY / 2;
   private static final int LARGE_SLAB_BUCKETS = 64;
 
-  /** Few searches go further. */
-  private static final int PREFETCH_DISTANCE = 3;
+  private static final int GROUP_WORDS = 8;
+  private static final int GROUP_MASK = ENTRY_MASK & -GROUP_WORDS;
+  private static final int GROUP_BITS = Integer.bitCount(GROUP_MASK);
+  private static final long LOWEST_TAG_BITS = 0x0001_0101_0101_0101L;
+  private static final long OCCUPIED_BITS = LOWEST_TAG_BITS << (Byte.SIZE - 1);
+  private static final int OVERFLOW_SHIFT = Long.SIZE - Byte.SIZE;
+
+  /** Aligns the groups of a large slab with the cache lines, after the array's header of 16 bytes. */
+  private static final int PADDING_WORDS = 6;
+
+  /** Few groups have more entries. */
+  private static final int PREFETCH_DISTANCE = 4;
 
   private static final long ONE_THIRD = (1L << 31) / 3;
 
@@ -34,24 +49,19 @@ final class KeyIndex extends Slabs {
   private int directoryDepth;
   private int bucketCount;
 
-  // So many entries from that of the hash on are occupied, which an insertion need not scan again.
-  private int searchedHash;
-  private int searchedDistance;
-
   // By the bucket's ordinal.
   private int[] bucketSizes = {};
   private byte[] bucketDepths = {};
 
   KeyIndex(Rows rows, long seed) {
-    // The padding stays 0, and so ends a scan that does not wrap around.
-    super(1, LARGE_SLAB_BUCKETS, count -> (count << ENTRY_BITS) + PREFETCH_DISTANCE);
+    super(1, LARGE_SLAB_BUCKETS, count -> (count << ENTRY_BITS) + PADDING_WORDS);
     this.rows = rows;
     this.seed = seed;
     reset(0);
   }
 
   /**
-   * The low bits select an entry. The high bits are x * (2 + x) / 3 for a uniform fraction x, so
+   * The low bits select a group. The high bits are x * (2 + x) / 3 for a uniform fraction x, so
    * the lowest prefix has twice the keys of the highest, and the buckets split at a steady rate.
    */
   int hashKey(long key) {
@@ -68,7 +78,6 @@ final class KeyIndex extends Slabs {
       Arrays.fill(getSlab(location), base, base + ENTRY_MASK + 1, 0);
     }
     bucketCount = 0;
-    searchedDistance = 0;
     directoryDepth = Integer.SIZE - Integer.numberOfLeadingZeros(expectedSize / MAX_BUCKET_SIZE);
     directory = new long[1 << directoryDepth];
     Arrays.setAll(directory, _ -> addBucket(directoryDepth));
@@ -79,19 +88,22 @@ final class KeyIndex extends Slabs {
     int location = (int) getBucket(hash);
     long[] slab = getSlab(location);
     int base = getBase(location);
-    long entry;
-    int i = hash;
-    for (; (entry = slab[base + (i & ENTRY_MASK)]) != 0; i++) {
-      if (getHash(entry) == hash && rows.hasKey(getRow(entry), key, secondKey, thirdKey)) {
-        return getRow(entry);
+    for (int group = hash; ; group++) {
+      int offset = base + toGroupOffset(group);
+      long header = slab[offset];
+      for (long matches = matchTag(header, hash); matches != 0; matches &= matches - 1) {
+        long entry = slab[offset + 1 + getFirstIndex(matches)];
+        if (getHash(entry) == hash && rows.hasKey(getRow(entry), key, secondKey, thirdKey)) {
+          return getRow(entry);
+        }
+      }
+      if (header >>> OVERFLOW_SHIFT == 0) {
+        return LongTable.ABSENT;
       }
     }
-    searchedHash = hash;
-    searchedDistance = i - hash;
-    return LongTable.ABSENT;
   }
 
-  /** Stores each key's hash, and the slab index above the offset of the first entry to search. */
+  /** Stores each key's hash, and the slab index above the offset of the first group to search. */
   void locateKeys(long[] keys, int count, int[] hashes, long[] entryLocations) {
     for (int i = 0; i < count; i++) {
       int hash = hashKey(keys[i]);
@@ -99,7 +111,7 @@ final class KeyIndex extends Slabs {
       hashes[i] = hash;
       entryLocations[i] =
           ((long) (location >>> UNIT_INDEX_BITS) << Integer.SIZE)
-              | (getBase(location) + (hash & ENTRY_MASK));
+              | (getBase(location) + toGroupOffset(hash));
     }
   }
 
@@ -115,15 +127,13 @@ final class KeyIndex extends Slabs {
     return sum;
   }
 
-  /** Returns the first row with the hash, or ABSENT. It misses one after the end of its bucket. */
+  /** Returns a row with the hash, or ABSENT. It examines one entry, without a branch. */
   int findCandidateRow(int hash, long entryLocation) {
     long[] slab = getAllSlabs()[(int) (entryLocation >>> Integer.SIZE)];
     int offset = (int) entryLocation;
-    long entry = slab[offset];
-    while (getHash(entry) != hash && entry != 0) {
-      entry = slab[++offset];
-    }
-    return getRow(entry);
+    long entry = slab[offset + 1 + getFirstIndex(matchTag(slab[offset], hash))];
+    int difference = getHash(entry) ^ hash;
+    return getRow(entry) | ((difference | -difference) >> (Integer.SIZE - 1));
   }
 
   /** Adds {@code row}, whose key has {@code hash} and is not in the index. */
@@ -133,8 +143,7 @@ final class KeyIndex extends Slabs {
       splitBucket(hash);
       bucket = getBucket(hash);
     }
-    int start = hash == searchedHash ? hash + searchedDistance : hash;
-    addEntry(bucket, createEntry(hash, row), start);
+    addEntry(bucket, createEntry(hash, row));
   }
 
   int getBucketCount() {
@@ -164,7 +173,7 @@ final class KeyIndex extends Slabs {
     int size = 0;
     for (long entry : scratch) {
       if (entry != 0) {
-        slab[base + findVacancy(slab, base, getHash(entry))] = entry;
+        insertEntry(slab, base, entry);
         size++;
       }
     }
@@ -181,65 +190,99 @@ final class KeyIndex extends Slabs {
     }
   }
 
-  /** Removes {@code row}, and shifts later entries back, so that no probe sequence has a gap. */
   void removeRow(int hash, int row) {
-    long bucket = getBucket(hash);
-    long[] slab = getSlab((int) bucket);
-    int base = getBase((int) bucket);
-    searchedDistance = 0;
-    int gap = hash;
-    while (getRow(slab[base + (gap & ENTRY_MASK)]) != row) {
-      gap++;
-    }
-    long entry;
-    for (int i = gap + 1; (entry = slab[base + (i & ENTRY_MASK)]) != 0; i++) {
-      slab[base + (gap & ENTRY_MASK)] = entry;
-      // An entry whose search starts after the gap stays. A branch on that would be mispredicted.
-      int stayMask = (((i - getHash(entry)) & ENTRY_MASK) - (i - gap)) >> (Integer.SIZE - 1);
-      gap += (i - gap) & ~stayMask;
-    }
-    slab[base + (gap & ENTRY_MASK)] = 0;
-    bucketSizes[getBucketOrdinal(bucket)]--;
+    removeEntry(getBucket(hash), createEntry(hash, row));
   }
 
-  private void addEntry(long bucket, long entry, int start) {
-    long[] slab = getSlab((int) bucket);
-    int base = getBase((int) bucket);
-    slab[base + findVacancy(slab, base, start)] = entry;
+  private void addEntry(long bucket, long entry) {
+    insertEntry(getSlab((int) bucket), getBase((int) bucket), entry);
     bucketSizes[getBucketOrdinal(bucket)]++;
   }
 
-  /** Returns the index in its bucket of the first vacant entry from {@code start} on. */
-  private static int findVacancy(long[] slab, int base, int start) {
-    int i = start;
-    while (slab[base + (i & ENTRY_MASK)] != 0) {
-      i++;
+  private static void insertEntry(long[] slab, int base, long entry) {
+    int hash = getHash(entry);
+    for (int group = hash; ; group++) {
+      int offset = base + toGroupOffset(group);
+      long header = slab[offset];
+      long vacancies = ~header & OCCUPIED_BITS;
+      if (vacancies != 0) {
+        int index = getFirstIndex(vacancies);
+        slab[offset] = header | (getTag(hash) << (index * Byte.SIZE));
+        slab[offset + 1 + index] = entry;
+        return;
+      }
+      slab[offset] = addToOverflowCount(header, 1);
     }
-    return i & ENTRY_MASK;
+  }
+
+  private void removeEntry(long bucket, long entry) {
+    long[] slab = getSlab((int) bucket);
+    int base = getBase((int) bucket);
+    int hash = getHash(entry);
+    bucketSizes[getBucketOrdinal(bucket)]--;
+    for (int group = hash; ; group++) {
+      int offset = base + toGroupOffset(group);
+      long header = slab[offset];
+      for (long matches = matchTag(header, hash); matches != 0; matches &= matches - 1) {
+        int index = getFirstIndex(matches);
+        if (slab[offset + 1 + index] == entry) {
+          slab[offset] = header & ~(0xffL << (index * Byte.SIZE));
+          slab[offset + 1 + index] = 0;
+          return;
+        }
+      }
+      Invariants.check(header >>> OVERFLOW_SHIFT != 0, "a removed row is in the index");
+      slab[offset] = addToOverflowCount(header, -1);
+    }
+  }
+
+  /** A count that has reached its maximum stays there. */
+  private static long addToOverflowCount(long header, long difference) {
+    return header >> OVERFLOW_SHIFT == -1 ? header : header + (difference << OVERFLOW_SHIFT);
+  }
+
+  /** Marks each byte of {@code header} that has the tag. A later occupied byte may be marked too. */
+  private static long matchTag(long header, int hash) {
+    long differences = header ^ (getTag(hash) * LOWEST_TAG_BITS);
+    return (differences - LOWEST_TAG_BITS) & ~differences & OCCUPIED_BITS;
+  }
+
+  /** Returns the index of the lowest marked byte, or 0. C1 has no instruction for trailing zeros. */
+  private static int getFirstIndex(long marks) {
+    return (int) ((((marks & -marks) >>> (Byte.SIZE - 1)) * 0x0001_0203_0405_0607L) >>> OVERFLOW_SHIFT);
+  }
+
+  private static long getTag(int hash) {
+    return ((hash >>> GROUP_BITS) & 0x7f) | 0x80;
+  }
+
+  private static int toGroupOffset(int group) {
+    return (group * GROUP_WORDS) & GROUP_MASK;
   }
 
   /** Moves the upper half of the prefixes of the bucket that holds {@code hash} to a new one. */
   private void splitBucket(int hash) {
     long bucket = getBucket(hash);
-    searchedDistance = 0;
     int depth = ++bucketDepths[getBucketOrdinal(bucket)];
     if (depth > directoryDepth) {
       doubleDirectory();
     }
     int upperPrefix = getPrefix(hash, depth) | 1;
     int spanBits = directoryDepth - depth;
-    Arrays.fill(
-        directory, upperPrefix << spanBits, (upperPrefix + 1) << spanBits, addBucket(depth));
+    long upperBucket = addBucket(depth);
+    Arrays.fill(directory, upperPrefix << spanBits, (upperPrefix + 1) << spanBits, upperBucket);
     long[] slab = getSlab((int) bucket);
     int base = getBase((int) bucket);
-    // From a vacant entry on, no entry is reinserted after its former index.
-    int start = findVacancy(slab, base, 0);
-    bucketSizes[getBucketOrdinal(bucket)] = 0;
-    for (int i = start; i <= start + ENTRY_MASK; i++) {
-      long entry = slab[base + (i & ENTRY_MASK)];
-      if (entry != 0) {
-        slab[base + (i & ENTRY_MASK)] = 0;
-        addEntry(getBucket(getHash(entry)), entry, getHash(entry));
+    for (int offset = base; offset < base + BUCKET_CAPACITY; offset += GROUP_WORDS) {
+      // Branches on each entry would be mispredicted.
+      long marks = 0;
+      for (int index = 0; index < GROUP_WORDS - 1; index++) {
+        marks |= (getPrefix(getHash(slab[offset + 1 + index]), depth) & 1L) << (index * Byte.SIZE + 7);
+      }
+      for (; marks != 0; marks &= marks - 1) {
+        long entry = slab[offset + 1 + getFirstIndex(marks)];
+        removeEntry(bucket, entry);
+        addEntry(upperBucket, entry);
       }
     }
   }
@@ -281,9 +324,9 @@ final class KeyIndex extends Slabs {
     return (int) (bucket >>> Integer.SIZE);
   }
 
-  /** Returns the offset of a bucket's first entry in its slab. */
+  /** Returns the offset of a bucket's first group in its slab. */
   private static int getBase(int location) {
-    return Slabs.getUnitIndex(location) << ENTRY_BITS;
+    return (Slabs.getUnitIndex(location) << ENTRY_BITS) + PADDING_WORDS;
   }
 
   static long createEntry(int hash, int row) {

@@ -117,6 +117,8 @@ public final class StageHost implements Agent, AutoCloseable {
   }
 
   public long getMetric(String name) {
+    // A stage may publish its gauges only in a cycle without a batch.
+    machine.doWork(simulation.getNowNs());
     machine.doWork(simulation.getNowNs());
     return process.getMetrics().register(name).get();
   }

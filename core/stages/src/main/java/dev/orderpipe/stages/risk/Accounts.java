@@ -261,6 +261,11 @@ final class Accounts extends RowCursor {
     return getFilledExposure() + OPEN_VALUE.computeTotal(this, expiry, getValue(UPDATE_SEQUENCE));
   }
 
+  /** Returns the sequence number of the latest event that may have closed the account's orders. */
+  long getLatestEventSequence() {
+    return Math.max(getValue(UPDATE_SEQUENCE), getValue(CLOSE_SEQUENCE));
+  }
+
   long getCloseSequence() {
     return getValue(CLOSE_SEQUENCE);
   }
@@ -327,8 +332,12 @@ final class Accounts extends RowCursor {
   private void addToOuterExposures(int part, long difference) {
     firm.add(part, difference);
     if (hasGroup()) {
-      groups.selectRow(getGroupRow()).addToExposure(part, difference);
+      addToGroup(part, difference);
     }
+  }
+
+  private void addToGroup(int part, long difference) {
+    groups.selectRow(getGroupRow()).addToExposure(part, difference);
   }
 
   private boolean findAndUpdateAccount(long account) {

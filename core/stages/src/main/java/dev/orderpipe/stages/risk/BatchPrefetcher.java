@@ -101,10 +101,15 @@ final class BatchPrefetcher {
       long account = 0;
       long rowKey = 0;
       request.type = type;
+      request.sessionId = input.getSessionId();
+      request.sequence = input.getSequence();
+      request.isFirstInRun = input.isFirstInRun();
+      if (request.isFirstInRun) {
+        request.requestNumber = input.getRequestNumber();
+        request.oldestUnanswered = input.getOldestUnanswered();
+      }
       if (ForwardedRequest.isForwarded(type)) {
         request.read(input);
-        request.sessionId = input.getSessionId();
-        request.sequence = input.getSequence();
         account = request.getAccount();
         rowKey = OrderRows.toRowKey(request.getKeyHigh());
       }

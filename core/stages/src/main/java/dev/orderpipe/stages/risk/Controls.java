@@ -149,7 +149,7 @@ final class Controls {
       }
     }
     long limit = MAX_EXPOSURE.read(firm);
-    return limit != 0 && value > limit - 1 - firmExposure.computeTotal()
+    return limit != 0 && value > limit - 1 - firmExposure.getTotal()
         ? Reason.FIRM_LIMIT
         : Reason.OK;
   }
@@ -175,7 +175,7 @@ final class Controls {
         .maxExposure(MAX_EXPOSURE.read(cursor) - 1)
         .exposure(
             switch (scope) {
-              case FIRM -> firmExposure.computeTotal();
+              case FIRM -> firmExposure.getTotal();
               case GROUP -> groups.computeExposure(groups.findRow(target));
               default -> 0;
             })

@@ -2,6 +2,7 @@ package dev.orderpipe.stages.risk;
 
 import static dev.orderpipe.stages.risk.OrderExpiry.DAY;
 import static dev.orderpipe.stages.risk.OrderExpiry.EARLY;
+import static dev.orderpipe.stages.risk.OrderExpiry.GTC;
 import static dev.orderpipe.stages.risk.OrderExpiry.LIFETIME_COUNT;
 
 /**
@@ -10,40 +11,54 @@ import static dev.orderpipe.stages.risk.OrderExpiry.LIFETIME_COUNT;
  */
 final class FirmExposure {
   static final int FILLED = LIFETIME_COUNT;
-  private static final int TOTAL = FILLED + 1;
 
-  /** The lower and the upper half of each part, and of the result of {@link #computeTotal}. */
-  private final long[] words = new long[2 * (TOTAL + 1)];
+  /** By part. That of the day orders is unused, because the total implies it. */
+  private final WideSum[] parts = {new WideSum(), new WideSum(), new WideSum(), new WideSum()};
+
+  private final WideSum total = new WideSum();
+
+  private static final class WideSum {
+    long low;
+    long high;
+
+    void add(long addedLow, long addedHigh) {
+      long sum = low + addedLow;
+      high += addedHigh + (((low & addedLow) | ((low | addedLow) & ~sum)) >>> (Long.SIZE - 1));
+      low = sum;
+    }
+
+    void clear() {
+      low = 0;
+      high = 0;
+    }
+  }
 
   void add(int part, long difference) {
-    addWide(part, difference, difference >> (Long.SIZE - 1));
+    long signBits = difference >> (Long.SIZE - 1);
+    total.add(difference, signBits);
+    if (part != DAY) {
+      parts[part].add(difference, signBits);
+    }
   }
 
   /** Returns {@link Long#MAX_VALUE} for any greater sum. */
-  long computeTotal() {
-    clearPart(TOTAL);
-    for (int part = 0; part < TOTAL; part++) {
-      addWide(TOTAL, words[2 * part], words[2 * part + 1]);
-    }
-    return words[2 * TOTAL + 1] != 0 || words[2 * TOTAL] < 0 ? Long.MAX_VALUE : words[2 * TOTAL];
+  long getTotal() {
+    return total.high != 0 || total.low < 0 ? Long.MAX_VALUE : total.low;
   }
 
   void beginDay() {
-    addWide(DAY, words[2 * EARLY], words[2 * EARLY + 1]);
-    clearPart(EARLY);
+    parts[EARLY].clear();
   }
 
-  void clearPart(int part) {
-    words[2 * part] = 0;
-    words[2 * part + 1] = 0;
-  }
-
-  private void addWide(int part, long low, long high) {
-    long[] sums = words;
-    long previous = sums[2 * part];
-    long sum = previous + low;
-    long carry = ((previous & low) | ((previous | low) & ~sum)) >>> (Long.SIZE - 1);
-    sums[2 * part] = sum;
-    sums[2 * part + 1] += high + carry;
+  /** Removes the day orders, or else all orders. */
+  void closeOrders(boolean isEndOfDay) {
+    if (!isEndOfDay) {
+      parts[EARLY].clear();
+      parts[GTC].clear();
+    }
+    total.clear();
+    for (WideSum part : parts) {
+      total.add(part.low, part.high);
+    }
   }
 }

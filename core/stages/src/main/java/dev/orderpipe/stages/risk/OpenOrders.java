@@ -2,7 +2,6 @@ package dev.orderpipe.stages.risk;
 
 import static dev.orderpipe.stages.risk.OrderExpiry.DAY;
 import static dev.orderpipe.stages.risk.OrderExpiry.EARLY;
-import static dev.orderpipe.stages.risk.OrderExpiry.GTC;
 import static dev.orderpipe.stages.risk.OrderExpiry.LIFETIME_COUNT;
 import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
@@ -277,10 +276,8 @@ final class OpenOrders extends OrderRows {
     if (isRecall) {
       return;
     }
-    firm.clearPart(DAY);
+    firm.closeOrders(isEndOfDay);
     if (!isEndOfDay) {
-      firm.clearPart(EARLY);
-      firm.clearPart(GTC);
       settings.earlyOrderCount.set(0);
       settings.gtcOrderCount.set(0);
     }
@@ -324,7 +321,8 @@ final class OpenOrders extends OrderRows {
 
   /** Returns false, and removes the selected account's row under the cursor, if that is stale. */
   private boolean keepIfOpen(long sequence) {
-    if (isStale(accounts.getCloseSequence())) {
+    // Most orders are newer than every event that closes any.
+    if (getSequence() < accounts.getLatestEventSequence() && isStale(accounts.getCloseSequence())) {
       removeStaleOrder(sequence);
       return false;
     }
@@ -354,6 +352,14 @@ final class OpenOrders extends OrderRows {
 
   /** {@code sign} is 1 or -1. */
   private void addOrderToSums(int sign) {
+    if (hasFlag(AFFECTS_OTHER_SUMS)) {
+      addToAllSums(sign);
+    } else {
+      accounts.addToOpenOrders(sign, sign * computeReservedValue(getOpenQuantity(), 0), DAY);
+    }
+  }
+
+  private void addToAllSums(int sign) {
     long quantity = getOpenQuantity();
     long pendingQuantity = getPendingQuantity();
     addToSums(

@@ -63,6 +63,12 @@ class OrderRows extends RowCursor {
   /** By its client's kill switch. Other recalls are thresholds of sequence numbers. */
   static final int IS_RECALLED = 1 << 28;
 
+  /**
+   * Without these, only the account's total includes the order: it is a day order of one version.
+   */
+  static final int AFFECTS_OTHER_SUMS =
+      (FIELD_MASK << LIFETIME_SHIFT) | CLAIMS_POSITION | IS_REPLACE_PENDING;
+
   private final OrderOwners owners = new OrderOwners();
 
   /** {@code table} has been loaded. */

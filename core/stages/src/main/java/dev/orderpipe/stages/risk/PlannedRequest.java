@@ -6,12 +6,19 @@ import dev.orderpipe.stages.table.LongTable;
 /**
  * A record that the {@link BatchPrefetcher} has decoded, with what it has found in advance. Each
  * row is only a candidate, or {@link LongTable#ABSENT}: an earlier request may change the tables.
- * Only the type is set for a record that is no forwarded request.
+ * Only the fields through {@link #oldestUnanswered} are set for a record that is no forwarded
+ * request.
  */
 final class PlannedRequest extends ForwardedRequest {
   int type;
   int sessionId;
   long sequence;
+  boolean isFirstInRun;
+
+  // Only for the first record of a run.
+  long requestNumber;
+  long oldestUnanswered;
+
   int accountRow;
 
   /** The tables' hash of the order key, if the type has one. */

@@ -72,12 +72,12 @@ final class Positions extends RowCursor {
 
   void selectRow(int row) {
     long sequence = moveTo(row).getValue(UPDATE_SEQUENCE);
-    if (getValue(TOTAL_CLAIM) != 0 && sequence != getLatestEventSequence()) {
+    if (getValue(TOTAL_CLAIM) != 0 && sequence != accounts.getLatestEventSequence()) {
       if (sequence < accounts.getCloseSequence()) {
         CLAIM.clear(this);
       }
       CLAIM.update(this, expiry, sequence);
-      setValue(UPDATE_SEQUENCE, getLatestEventSequence());
+      setValue(UPDATE_SEQUENCE, accounts.getLatestEventSequence());
     }
   }
 
@@ -165,7 +165,7 @@ final class Positions extends RowCursor {
 
   void addToClaim(int lifetime, long difference) {
     if (getClaim() == 0) {
-      setValue(UPDATE_SEQUENCE, getLatestEventSequence());
+      setValue(UPDATE_SEQUENCE, accounts.getLatestEventSequence());
     }
     CLAIM.add(this, lifetime, difference);
     Invariants.check(getClaim() >= 0, "a claim is not negative", getClaim(), difference);
@@ -192,10 +192,6 @@ final class Positions extends RowCursor {
       unlinkRow();
     }
     removeIfUnused();
-  }
-
-  private long getLatestEventSequence() {
-    return Math.max(expiry.getLatestEventSequence(), accounts.getCloseSequence());
   }
 
   private void removeIfUnused() {

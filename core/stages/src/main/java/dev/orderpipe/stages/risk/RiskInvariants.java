@@ -149,10 +149,10 @@ final class RiskInvariants {
       firmExposure += Math.min(exposure, Long.MAX_VALUE - firmExposure);
     }
     Invariants.check(
-        firmExposure == state.firm.computeTotal(),
+        firmExposure == state.firm.getTotal(),
         "the firm's exposure is that of the accounts",
         firmExposure,
-        state.firm.computeTotal());
+        state.firm.getTotal());
   }
 
   private int countListedPositions(Accounts account) {

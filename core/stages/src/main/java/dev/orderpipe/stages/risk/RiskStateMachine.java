@@ -30,6 +30,9 @@ public final class RiskStateMachine implements StateMachine {
   /** The first slab of each table, and what small tables allocate ahead of their growth. */
   public static final long MAX_SPARE_BYTES = 16 << 20;
 
+  /** So many records cannot use up the spare slabs. */
+  private static final int SPARE_CHECK_INTERVAL = 512;
+
   private final TableSet tableSet;
   private final Accounts accounts;
   private final RiskState state;
@@ -43,7 +46,9 @@ public final class RiskStateMachine implements StateMachine {
   private final RiskQueries queries;
   private final RiskAlerts alerts;
   private final RiskGauges gauges;
-  private boolean hasChanged = true;
+  private boolean hasNewBatch;
+  private boolean hasStaleGauges = true;
+  private int recordsSinceSpareCheck = SPARE_CHECK_INTERVAL;
 
   private RiskStateMachine(Environment environment, TableSet tableSet, RiskTables tables) {
     this.tableSet = tableSet;
@@ -112,11 +117,12 @@ public final class RiskStateMachine implements StateMachine {
 
   @Override
   public void applyBatch(BatchReader input, BatchWriter output, long[] stateHashes) {
-    hasChanged = true;
+    hasNewBatch = true;
     checks.setTime(input.getTimestampMicros());
     prefetcher.beginBatch(input);
     for (int start = 0, count; (count = prefetcher.prefetchGroup()) > 0; start += count) {
       applyGroup(input, output, stateHashes, start, count);
+      recordsSinceSpareCheck += count;
     }
   }
 
@@ -128,15 +134,14 @@ public final class RiskStateMachine implements StateMachine {
     OrderRules rules = orderRules;
     TableSet tables = tableSet;
     for (int i = 0; i < count; i++) {
-      input.next();
-      if (input.isFirstInRun()) {
-        output.beginRun(input);
-      }
       PlannedRequest request = requests[i];
+      if (request.isFirstInRun) {
+        output.beginRun(request.sessionId, request.requestNumber, request.oldestUnanswered);
+      }
       int type = request.type;
-      long sequence = input.getSequence();
+      long sequence = request.sequence;
       if (!ForwardedRequest.isForwarded(type)) {
-        applyOtherRecord(input, output);
+        applyOtherRecord(moveToRecord(input, sequence), output);
       } else if (!account.selectAccount(request.getAccount(), request.accountRow)) {
         appendDecision(decideUnknownAccount(request), request, output);
       } else if (type == ForwardedRequest.ORDER_CODE) {
@@ -146,11 +151,19 @@ public final class RiskStateMachine implements StateMachine {
       } else {
         applyOtherRequest(request, output);
       }
-      if (sequence % OrderSweeper.STEP_INTERVAL == 0) {
+      if ((sequence & (OrderSweeper.STEP_INTERVAL - 1)) == 0) {
         sweeper.runStep(sequence);
       }
       stateHashes[start + i] = tables.getContentHash();
     }
+  }
+
+  /** Only the records that are not forwarded requests need {@code input}. */
+  private static BatchReader moveToRecord(BatchReader input, long sequence) {
+    while (input.getSequence() < sequence) {
+      input.next();
+    }
+    return input;
   }
 
   private static void appendDecision(Reason reason, PlannedRequest request, BatchWriter output) {
@@ -252,11 +265,16 @@ public final class RiskStateMachine implements StateMachine {
 
   @Override
   public int doWork(long nowNs) {
-    if (alerts.runStep(nowNs) || hasChanged) {
+    // Under load, the gauges are published only with the alerts' steps.
+    if (alerts.runStep(nowNs) || (hasStaleGauges && !hasNewBatch)) {
       gauges.publishValues();
+      hasStaleGauges = false;
+    } else {
+      hasStaleGauges |= hasNewBatch;
     }
-    if (hasChanged) {
-      hasChanged = false;
+    hasNewBatch = false;
+    if (recordsSinceSpareCheck >= SPARE_CHECK_INTERVAL) {
+      recordsSinceSpareCheck = 0;
       tableSet.replenishSpareMemory();
     }
     return 0;

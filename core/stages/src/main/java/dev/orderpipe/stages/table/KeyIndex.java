@@ -8,9 +8,9 @@ import java.util.Arrays;
  * to a bucket. A full bucket splits alone, so the index never rehashes in one step.
  *
  * <p>A bucket consists of groups of 8 words: a header and 7 entries. An entry holds the 32-bit hash
- * above the row plus 1, or is 0. The header has one byte per entry, with 7 bits of its hash, so that
- * a search has no loop whose end would be mispredicted. Its highest byte counts the entries that
- * found this group full, and are in a later one.
+ * above the row plus 1, or is 0. The header has one byte per entry, with 7 bits of its hash, so
+ * that a search has no loop whose end would be mispredicted. Its highest byte counts the entries
+ * that found this group full, and are in a later one.
  *
  * <p>It is not replicated state. Each process has its own seed, so no client can choose keys that
  * collide, and the replicas split their buckets at different requests.
@@ -32,7 +32,9 @@ final class KeyIndex extends Slabs {
   private static final long OCCUPIED_BITS = LOWEST_TAG_BITS << (Byte.SIZE - 1);
   private static final int OVERFLOW_SHIFT = Long.SIZE - Byte.SIZE;
 
-  /** Aligns the groups of a large slab with the cache lines, after the array's header of 16 bytes. */
+  /**
+   * Aligns the groups of a large slab with the cache lines, after the array's header of 16 bytes.
+   */
   private static final int PADDING_WORDS = 6;
 
   /** Few groups have more entries. */
@@ -61,8 +63,8 @@ final class KeyIndex extends Slabs {
   }
 
   /**
-   * The low bits select a group. The high bits are x * (2 + x) / 3 for a uniform fraction x, so
-   * the lowest prefix has twice the keys of the highest, and the buckets split at a steady rate.
+   * The low bits select a group. The high bits are x * (2 + x) / 3 for a uniform fraction x, so the
+   * lowest prefix has twice the keys of the highest, and the buckets split at a steady rate.
    */
   int hashKey(long key) {
     long product = (key ^ seed) * RowHasher.MULTIPLIER;
@@ -241,15 +243,20 @@ final class KeyIndex extends Slabs {
     return header >> OVERFLOW_SHIFT == -1 ? header : header + (difference << OVERFLOW_SHIFT);
   }
 
-  /** Marks each byte of {@code header} that has the tag. A later occupied byte may be marked too. */
+  /**
+   * Marks each byte of {@code header} that has the tag. A later occupied byte may be marked too.
+   */
   private static long matchTag(long header, int hash) {
     long differences = header ^ (getTag(hash) * LOWEST_TAG_BITS);
     return (differences - LOWEST_TAG_BITS) & ~differences & OCCUPIED_BITS;
   }
 
-  /** Returns the index of the lowest marked byte, or 0. C1 has no instruction for trailing zeros. */
+  /**
+   * Returns the index of the lowest marked byte, or 0. C1 has no instruction for trailing zeros.
+   */
   private static int getFirstIndex(long marks) {
-    return (int) ((((marks & -marks) >>> (Byte.SIZE - 1)) * 0x0001_0203_0405_0607L) >>> OVERFLOW_SHIFT);
+    return (int)
+        ((((marks & -marks) >>> (Byte.SIZE - 1)) * 0x0001_0203_0405_0607L) >>> OVERFLOW_SHIFT);
   }
 
   private static long getTag(int hash) {
@@ -277,7 +284,8 @@ final class KeyIndex extends Slabs {
       // Branches on each entry would be mispredicted.
       long marks = 0;
       for (int index = 0; index < GROUP_WORDS - 1; index++) {
-        marks |= (getPrefix(getHash(slab[offset + 1 + index]), depth) & 1L) << (index * Byte.SIZE + 7);
+        marks |=
+            (getPrefix(getHash(slab[offset + 1 + index]), depth) & 1L) << (index * Byte.SIZE + 7);
       }
       for (; marks != 0; marks &= marks - 1) {
         long entry = slab[offset + 1 + getFirstIndex(marks)];

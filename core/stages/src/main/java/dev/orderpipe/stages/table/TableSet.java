@@ -103,7 +103,7 @@ public final class TableSet implements AutoCloseable {
     return true;
   }
 
-  /** Lets a worker allocate the memory for the tables' next growth. Call it after each batch. */
+  /** Lets a worker allocate the memory for the tables' next growth. Call it often. */
   public void replenishSpareMemory() {
     spareSlabs.replenishSlabs();
   }

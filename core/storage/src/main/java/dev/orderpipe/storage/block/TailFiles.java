@@ -60,10 +60,7 @@ public final class TailFiles implements Closeable {
 
   /** Returns the files of the buffer's first {@code length} bytes, and writes the missing ones. */
   public List<StoredFile> write(int length) throws IOException {
-    int reusableCount = 0;
-    while (reusableCount < chunks.size() && isReusable(reusableCount, length)) {
-      reusableCount++;
-    }
+    int reusableCount = countReusableChunks(length);
     closeChunksFrom(reusableCount);
     for (int i = reusableCount; i <= length / chunkBytes; i++) {
       try (StoredFileWriter output =
@@ -75,9 +72,27 @@ public final class TailFiles implements Closeable {
     return chunks.stream().map(RandomFileReader::getFile).toList();
   }
 
+  /** Returns how many of the buffer's first {@code length} bytes {@link #write} would not read. */
+  public int getReusableLength(int length) {
+    return Math.min(length, countReusableChunks(length) * chunkBytes);
+  }
+
+  /** Returns how many of the buffer's first {@code length} bytes are in full chunks. */
+  public int roundDownToChunks(int length) {
+    return length - length % chunkBytes;
+  }
+
   @Override
   public void close() throws IOException {
     closeChunksFrom(0);
+  }
+
+  private int countReusableChunks(int length) {
+    int count = 0;
+    while (count < chunks.size() && isReusable(count, length)) {
+      count++;
+    }
+    return count;
   }
 
   private boolean isReusable(int chunkIndex, int length) {

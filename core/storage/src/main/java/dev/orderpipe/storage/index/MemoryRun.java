@@ -24,8 +24,13 @@ final class MemoryRun implements Closeable {
   private int count;
   private long hashSum;
 
-  /** Only the writer accesses it. */
+  // Only the writer accesses these.
   private RunWriter.@Nullable Result flushResult;
+
+  /** The first entries, which fill whole tail files, and the sum of their verified hashes. */
+  private int verifiedCount;
+
+  private long verifiedHashSum;
 
   MemoryRun(IndexContext context, IndexFileNames names, int number, EntryRing ring) {
     this.names = names;
@@ -70,9 +75,24 @@ final class MemoryRun implements Closeable {
     int capturedCount = count;
     long capturedHashSum = hashSum;
     return () -> {
-      writer.checkEntries(names, number, address, capturedCount, capturedHashSum);
+      checkUnwrittenEntries(capturedCount, capturedHashSum);
       return tailFiles.write(capturedCount * IndexEntry.BYTES);
     };
+  }
+
+  /** Verifies the entries that a snapshot of {@code entryCount} will write. The flush checks all. */
+  private void checkUnwrittenEntries(int entryCount, long expectedHashSum) throws IOException {
+    int length = entryCount * IndexEntry.BYTES;
+    if (tailFiles.getReusableLength(length) < verifiedCount * IndexEntry.BYTES) {
+      verifiedCount = 0;
+      verifiedHashSum = 0;
+    }
+    int fullCount = tailFiles.roundDownToChunks(length) / IndexEntry.BYTES;
+    long fullSum = verifiedHashSum + writer.sumEntryHashes(address, verifiedCount, fullCount);
+    long sum = fullSum + writer.sumEntryHashes(address, fullCount, entryCount);
+    RunWriter.checkHashSum(names, number, sum, expectedHashSum);
+    verifiedCount = fullCount;
+    verifiedHashSum = fullSum;
   }
 
   /** Writes the files of the full run, which supersede its tail files. Blocking. */

@@ -230,7 +230,7 @@ public final class RequestIndex implements AutoCloseable {
     return context.segmentPool().isExhausted();
   }
 
-  private @Nullable IndexTable findTable(int tableId) {
+  @Nullable IndexTable findTable(int tableId) {
     IndexTable table = cachedTables[getCacheIndex(tableId)];
     return table != null && table.getId() == tableId ? table : searchTables(tableId);
   }

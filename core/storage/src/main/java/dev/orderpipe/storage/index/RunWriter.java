@@ -54,7 +54,8 @@ final class RunWriter {
   Result write(
       IndexFileNames names, int runNumber, long runAddress, long hashSum, ByteBuffer segmentMemory)
       throws IOException {
-    checkEntries(names, runNumber, runAddress, layout.getRunEntryCount(), hashSum);
+    checkHashSum(
+names, runNumber, sumEntryHashes(runAddress, 0, layout.getRunEntryCount()), hashSum);
     sortOffsets();
     SegmentBuilder segment = new SegmentBuilder(layout, segmentMemory);
     KeySorter keys = new KeySorter(layout, segment);
@@ -73,19 +74,20 @@ final class RunWriter {
     }
   }
 
-  /**
-   * Verifies the first {@code entryCount} entries of a run against their part of the state hash.
-   */
-  void checkEntries(
-      IndexFileNames names, int runNumber, long runAddress, int entryCount, long expectedHashSum)
-      throws CorruptFileException {
+  /** Returns the part of the state hash of a run's entries from {@code first} to {@code end}. */
+  long sumEntryHashes(long runAddress, int first, int end) {
     Arrays.fill(blockEnds, 0);
     long sum = 0;
-    for (int first = 0; first < entryCount; first += WorkSlicer.SLICE_ENTRIES) {
-      int count = Math.min(entryCount - first, WorkSlicer.SLICE_ENTRIES);
-      sum += scanEntries(runAddress, first, count);
+    for (int index = first; index < end; index += WorkSlicer.SLICE_ENTRIES) {
+      int count = Math.min(end - index, WorkSlicer.SLICE_ENTRIES);
+      sum += scanEntries(runAddress, index, count);
       slicer.countEntries(count);
     }
+    return sum;
+  }
+
+  static void checkHashSum(IndexFileNames names, int runNumber, long sum, long expectedHashSum)
+      throws CorruptFileException {
     if (sum != expectedHashSum) {
       throw new CorruptFileException(
           names.getRunPrefix() + runNumber, "memory differs from the state hash");
@@ -105,7 +107,7 @@ final class RunWriter {
     return sum;
   }
 
-  /** Follows {@link #checkEntries} of a full run. */
+  /** Follows {@link #sumEntryHashes} of a full run. */
   private void sortOffsets() {
     for (int i = 1; i < blockEnds.length; i++) {
       blockEnds[i] += blockEnds[i - 1];

@@ -3,6 +3,8 @@ package dev.orderpipe.storage.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Objects;
+import java.util.stream.IntStream;
 import dev.orderpipe.storage.CorruptFileException;
 import dev.orderpipe.storage.SimulatedHost;
 import dev.orderpipe.storage.StorageSettings;
@@ -67,6 +69,24 @@ class RequestIndexTest {
     checked.applyBatch(keys.subList(1, 2));
     checked.applyBatch(createKeys(laterRunCount * RUN_ENTRIES));
     checked.applyBatch(keys);
+  }
+
+  /** A tail file holds 8 entries, so the second snapshot writes those from 16 on. */
+  @ParameterizedTest
+  @ValueSource(ints = {16, 19, 20, 35})
+  void snapshotRejectsEveryDamagedEntryThatItWouldWrite(int damagedIndex) throws IOException {
+    List<DayKey> keys =
+        IntStream.range(0, 36).mapToObj(i -> new DayKey(1, random.nextLong(), i + 1)).toList();
+    checked.applyBatch(keys.subList(0, 20));
+    checked.takeSnapshot();
+    checked.applyBatch(keys.subList(20, keys.size()));
+    DayKey key = keys.get(damagedIndex);
+    long entry =
+        Objects.requireNonNull(checked.getIndex().findTable(1))
+            .findRecentEntry(key.high(), key.low());
+    IndexEntry.write(entry, key.high(), key.low(), /* sequence= */ 1, 0, 0);
+
+    assertThatThrownBy(checked::takeSnapshot).hasMessageContaining("memory differs");
   }
 
   @Test

@@ -35,4 +35,14 @@ public record DetectionSettings(
           Duration.ofMillis(10),
           Duration.ofMillis(100),
           /* permitsOverrides= */ false);
+
+  /** Returns the settings for a polling thread that waits {@code factor} times as long. */
+  public DetectionSettings multiplyDelays(int factor) {
+    return new DetectionSettings(
+        minSilenceMargin.multipliedBy(factor),
+        latenessDecay,
+        minSlowExcess.multipliedBy(factor),
+        delayWindow.multipliedBy(factor),
+        permitsOverrides);
+  }
 }

@@ -69,7 +69,7 @@ public record NodeSettings(
             .withDetection(
                 profile.name() == ProfileName.DEDICATED
                     ? DetectionSettings.FAST
-                    : DetectionSettings.TOLERANT)
+                    : DetectionSettings.TOLERANT.multiplyDelays(timers.detectionFactor()))
             .withTimers(timers.logHeartbeatInterval(), timers.defersHandover()),
         sequencer,
         new ReplicaSettings(

@@ -1,5 +1,6 @@
 package dev.orderpipe.tuning;
 
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.io.system.scheduling.PollingSettings;
 import dev.orderpipe.protocol.config.TuningConfig.ProfileName;
 import java.time.Duration;
@@ -24,6 +25,7 @@ public record TuningProfile(
    * @param minRoundInterval bounds the share of a core that the fixed cost of rounds takes
    * @param defersHandover whether a lossy or lagging leader stays while its successor is cold
    * @param defersWakeUps whether timers and redundant datagrams wait for the next round
+   * @param detectionFactor multiplies the delays from which a leader counts as silent or slow
    * @param pollsPerCycle a node that waits for its core between cycles must read more in each
    */
   public record Timers(
@@ -34,6 +36,7 @@ public record TuningProfile(
       int heartbeatsPerLossProbe,
       boolean defersHandover,
       boolean defersWakeUps,
+      int detectionFactor,
       int pollsPerCycle) {
     public static final Timers SHORT =
         new Timers(
@@ -44,12 +47,16 @@ public record TuningProfile(
             /* heartbeatsPerLossProbe= */ 1,
             /* defersHandover= */ false,
             /* defersWakeUps= */ false,
+/* detectionFactor= */ 1,
             /* pollsPerCycle= */ 1);
 
     /** A round costs a node about 0.3 ms, so rounds then take a fifth of each core. */
     private static final double ROUND_INTERVAL_NS_PER_NODE = 1.5e6;
 
     private static final double MAX_MIN_ROUND_INTERVAL_NS = 15e6;
+
+    /** The wait for a core grows with the partitions on it, but a failover must end within 1 s. */
+    private static final int MAX_DETECTION_FACTOR = 3;
 
     /** Leaves a saturated core the time for a failover; see journal/one-core-failover.md. */
     public static Timers createForSaturatedCores(double nodesPerCore) {
@@ -63,6 +70,7 @@ public record TuningProfile(
           /* heartbeatsPerLossProbe= */ 4,
           /* defersHandover= */ true,
           /* defersWakeUps= */ true,
+Math.clamp((long) nodesPerCore / Role.ALL.size(), 1, MAX_DETECTION_FACTOR),
           /* pollsPerCycle= */ 4);
     }
   }

@@ -149,12 +149,14 @@ class HostInspectorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 4, 0", "1, 1, 6", "8, 4, 12", "16, 4, 15"})
-  void spacesRoundsByTheNodesPerCore(int partitionCount, int coreCount, long expectedMs) {
+  @CsvSource({"1, 4, 0, 1", "1, 1, 6, 1", "8, 4, 12, 2", "16, 4, 15, 3"})
+  void scalesTimersByTheNodesPerCore(
+int partitionCount, int coreCount, long expectedMs, int expectedFactor) {
     ClusterConfig config =
         ClusterConfig.createDefault(1, 16, 1, Placement.placeNodes(HOSTS, 9100, partitionCount));
     TuningProfile.Timers timers = selectProfile(config, coreCount).timers();
     assertThat(timers.minRoundInterval().toMillis()).isEqualTo(expectedMs);
+    assertThat(timers.detectionFactor()).isEqualTo(expectedFactor);
     assertThat(timers.defersWakeUps()).isEqualTo(expectedMs > 0);
   }
 

@@ -31,6 +31,10 @@ public final class NativeFunction {
 
   private static final NativeFunction STRERROR = new NativeFunction("strerror");
 
+  static {
+    STRERROR.callForAddress(0, 0);
+  }
+
   private final MemorySegment function;
 
   public NativeFunction(String name) {

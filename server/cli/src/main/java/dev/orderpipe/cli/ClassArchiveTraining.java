@@ -1,8 +1,5 @@
 package dev.orderpipe.cli;
 
-import dev.orderpipe.protocol.config.ClusterConfig;
-import dev.orderpipe.node.NodeSettings;
-import dev.orderpipe.warmup.WarmUp;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
@@ -29,9 +26,6 @@ import java.util.zip.ZipFile;
  */
 final class ClassArchiveTraining {
   private static final Duration START_TIMEOUT = Duration.ofSeconds(20);
-  private static final Duration TRAINING_TIMEOUT = Duration.ofSeconds(30);
-  private static final int TRAINING_REQUEST_COUNT = 60_000;
-  private static final int ETHERNET_DATAGRAM_BYTES = 1472;
   private static final Pattern OWN_CLASS_FILE = Pattern.compile("(dev/orderpipe/.*)\\.class");
 
   private ClassArchiveTraining() {}
@@ -53,24 +47,8 @@ final class ClassArchiveTraining {
           runCommand("up", directory, "--no-restart", "--warm-up", "0");
         }
       }
-      if (Boolean.getBoolean("orderpipe.trainsCompiler")) {
-        runRequestPath(cluster.config(), Path.of(directory + ".warm-up"));
-      }
     } finally {
       cluster.clearSharedMemory(cluster.config().getNodes());
-    }
-  }
-
-  /** Makes the JVM compile what a node runs per round and per request. */
-  private static void runRequestPath(ClusterConfig model, Path directory) throws IOException {
-    ClusterConfig config = model.withDatagramBytes(ETHERNET_DATAGRAM_BYTES);
-    try (WarmUp warmUp =
-        new WarmUp(config, NodeSettings.createDefault(config, 0).profile(), directory)) {
-      long deadlineNs = System.nanoTime() + TRAINING_TIMEOUT.toNanos();
-      while (warmUp.getDecidedCount() < TRAINING_REQUEST_COUNT
-          && System.nanoTime() - deadlineNs < 0) {
-        warmUp.runFor(Duration.ofMillis(100));
-      }
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.orderpipe.tuning;
 
-import dev.orderpipe.protocol.Role;
 import dev.orderpipe.io.system.scheduling.PollingSettings;
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.TuningConfig.ProfileName;
 import java.time.Duration;
 import java.util.List;
@@ -47,7 +47,7 @@ public record TuningProfile(
             /* heartbeatsPerLossProbe= */ 1,
             /* defersHandover= */ false,
             /* defersWakeUps= */ false,
-/* detectionFactor= */ 1,
+            /* detectionFactor= */ 1,
             /* pollsPerCycle= */ 1);
 
     /** A round costs a node about 0.3 ms, so rounds then take a fifth of each core. */
@@ -70,7 +70,7 @@ public record TuningProfile(
           /* heartbeatsPerLossProbe= */ 4,
           /* defersHandover= */ true,
           /* defersWakeUps= */ true,
-Math.clamp((long) nodesPerCore / Role.ALL.size(), 1, MAX_DETECTION_FACTOR),
+          Math.clamp((long) nodesPerCore / Role.ALL.size(), 1, MAX_DETECTION_FACTOR),
           /* pollsPerCycle= */ 4);
     }
   }

@@ -151,7 +151,7 @@ class HostInspectorTest {
   @ParameterizedTest
   @CsvSource({"1, 4, 0, 1", "1, 1, 6, 1", "8, 4, 12, 2", "16, 4, 15, 3"})
   void scalesTimersByTheNodesPerCore(
-int partitionCount, int coreCount, long expectedMs, int expectedFactor) {
+      int partitionCount, int coreCount, long expectedMs, int expectedFactor) {
     ClusterConfig config =
         ClusterConfig.createDefault(1, 16, 1, Placement.placeNodes(HOSTS, 9100, partitionCount));
     TuningProfile.Timers timers = selectProfile(config, coreCount).timers();

@@ -80,7 +80,9 @@ final class MemoryRun implements Closeable {
     };
   }
 
-  /** Verifies the entries that a snapshot of {@code entryCount} will write. The flush checks all. */
+  /**
+   * Verifies the entries that a snapshot of {@code entryCount} will write. The flush checks all.
+   */
   private void checkUnwrittenEntries(int entryCount, long expectedHashSum) throws IOException {
     int length = entryCount * IndexEntry.BYTES;
     if (tailFiles.getReusableLength(length) < verifiedCount * IndexEntry.BYTES) {

@@ -55,7 +55,7 @@ final class RunWriter {
       IndexFileNames names, int runNumber, long runAddress, long hashSum, ByteBuffer segmentMemory)
       throws IOException {
     checkHashSum(
-names, runNumber, sumEntryHashes(runAddress, 0, layout.getRunEntryCount()), hashSum);
+        names, runNumber, sumEntryHashes(runAddress, 0, layout.getRunEntryCount()), hashSum);
     sortOffsets();
     SegmentBuilder segment = new SegmentBuilder(layout, segmentMemory);
     KeySorter keys = new KeySorter(layout, segment);

@@ -3,8 +3,6 @@ package dev.orderpipe.storage.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Objects;
-import java.util.stream.IntStream;
 import dev.orderpipe.storage.CorruptFileException;
 import dev.orderpipe.storage.SimulatedHost;
 import dev.orderpipe.storage.StorageSettings;
@@ -14,7 +12,9 @@ import dev.orderpipe.storage.index.CheckedIndex.DayKey;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;

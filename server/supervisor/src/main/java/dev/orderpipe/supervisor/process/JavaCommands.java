@@ -2,7 +2,6 @@ package dev.orderpipe.supervisor.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.file.Files;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.tuning.HostInspector;
@@ -63,7 +62,7 @@ public final class JavaCommands {
     String classArchive = System.getProperty(CLASS_ARCHIVE_PROPERTY);
 
     if (classArchive != null) {
-      command.add(selectArchiveOption(command, Path.of(classArchive)));
+      command.add("-XX:SharedArchiveFile=" + classArchive);
       command.add("-D" + CLASS_ARCHIVE_PROPERTY + "=" + classArchive);
     }
     command.add(mainClass);
@@ -72,16 +71,6 @@ public final class JavaCommands {
     // On the command line, the class path would hide the arguments in process listings.
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     return builder;
-  }
-
-  /** The AOT cache lies beside the class data archive, and lists methods for C1 alone. */
-  static String selectArchiveOption(List<String> jvmOptions, Path classArchive) {
-    Path aotCache = classArchive.resolveSibling("classes.aot");
-    return jvmOptions.contains("-XX:+AOTCompileEagerly")
-            && jvmOptions.stream().noneMatch(option -> option.matches("-XX:TieredStopAtLevel=[^1]"))
-            && Files.isReadable(aotCache)
-        ? "-XX:AOTCache=" + aotCache
-        : "-XX:SharedArchiveFile=" + classArchive;
   }
 
   /** Reads one of the argument files that the launcher script also uses. */

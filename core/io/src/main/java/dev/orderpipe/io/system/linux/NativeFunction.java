@@ -31,10 +31,6 @@ public final class NativeFunction {
 
   private static final NativeFunction STRERROR = new NativeFunction("strerror");
 
-  static {
-    STRERROR.callForAddress(0, 0);
-  }
-
   private final MemorySegment function;
 
   public NativeFunction(String name) {

@@ -67,7 +67,7 @@ public final class UringWriterFactory implements AutoCloseable {
     }
     // From a huge page, a write is one segment for the device.
     MemorySegment buffer = Arena.ofAuto().allocate(HUGE_PAGE_BYTES, HUGE_PAGE_BYTES);
-    MemoryPages.collapsePages(buffer);
+    MemoryPages.collapsePages(buffer.address(), buffer.byteSize());
     return buffer;
   }
 }

@@ -25,9 +25,9 @@ public final class MemoryPages {
     adviseRange(memory.address(), memory.byteSize(), MADV_HUGEPAGE);
   }
 
-  /** Moves the resident parts of {@code memory} to huge pages. It needs Linux 6.1. */
-  public static void collapsePages(MemorySegment memory) {
-    adviseRange(memory.address(), memory.byteSize(), MADV_COLLAPSE);
+  /** Moves the resident parts of a range to huge pages. It needs Linux 6.1. */
+  public static void collapsePages(long address, long length) {
+    adviseRange(address, length, MADV_COLLAPSE);
   }
 
   /**

@@ -66,6 +66,36 @@ timed. The feared loss of the real-time check was avoidable: the thread that rec
 how many requests had been sent when each group of answers was known, and the checker replays those
 barriers. Such a run no longer stops at its first wrong answer.
 
+## Four million requests a second
+
+At 1,000,000/s, three senders took 1.64 cores. Each computed the gateway of every request, and searched the schedule in every cycle: about a fifth of their time, growing with their number.
+
+- The senders take turns to evaluate 48 requests ahead of time, and publish one bit mask each (`SenderRouting`). Gateways that repeat with a period would be simpler, but change the standard traffic.
+- Gateways go to threads by their sampled load, and the schedule is inverted instead of searched. These three were not measured separately.
+- A sender that is behind takes 48 requests per gateway and cycle instead of 256 in all. Otherwise its datagrams stay small, and keep it behind.
+
+Six senders with a socket per gateway, against stand-in partitions that accept everything every 400 us, on 16 cores of a busy host. One run each, of 7 s:
+
+| Offered | Gateways | Senders' cores | p50, ms | p99 of each second, ms |
+|--:|--:|--:|--:|--:|
+| 4,000,000 | 20 | 5.3 | 0.5 | 2.7 to 3.1 |
+| 2,000,000 | 200 | 5.9 | 1.0 | 3.0 to 4.2 |
+| 4,000,000 | 200 | 6.0 | 2.3 | 7.0 to 12.7 |
+| The same with 256 requests per cycle, and three copies of each reply | 200 | Saturated | Over 2,000 | |
+
+The p99 of nearly 3 ms is the generator's own: a burst offers 16,000,000/s for 1 ms, and six threads need about 3 ms more. The rest of the profile is flat, at about 1 us per request, of which the library takes half.
+
+The [model of all rules](trading-model.md) keeps an object per open order, which took the checker to 780 to 925 ns per request on that host. It is now a pipeline of three threads:
+
+| Thread | CPU per request |
+|---|--:|
+| Latency, retries, order and sorting | 250 ns |
+| The requests' values | 120 ns |
+| The model | 450 ns |
+| The model, loading the accounts, orders and list neighbours of 32 requests together | 360 ns |
+
+So it checks about 2,500,000 standard or 1,100,000 brokerage requests a second while they are sent. Faster runs rely on the history of up to 67,000,000 answers.
+
 ## Request files
 
 `replay` must validate a whole file before it sends. Parsing allocates, so the one

@@ -28,7 +28,7 @@ final class CheckPipeline {
   }
 
   private static final int BATCH_SIZE = 1024;
-  private static final int BATCH_COUNT = 16;
+  private static final int BATCH_COUNT = 32;
 
   private final class Batch {
     final GeneratedRequest request = new GeneratedRequest(workload);

@@ -3,6 +3,7 @@ package dev.orderpipe.workload.check;
 import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.workload.RequestValues;
 import dev.orderpipe.workload.check.PromiseViolationException.Kind;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.generator.Range;
@@ -118,7 +119,8 @@ final class ModelChecker {
       for (int index = start; index < end; index++) {
         ModelAccount account =
             getAccount(Math.max(batch[index].accountNumber, accountRange.first()));
-        prefetchSink += account.getBalance() + account.getOpenOrderCount();
+        RequestValues values = batch[index].values;
+        prefetchSink += getPartition(values.account).getRules().prefetchState(values, account);
       }
       for (int index = start; index < end; index++) {
         checkDecision(batch[index]);

@@ -72,10 +72,6 @@ public final class ModelAccount {
     return filledExposure;
   }
 
-  public long getOpenOrderCount() {
-    return openOrderCount;
-  }
-
   /** Omits the positions that are 0. */
   public List<ModelPosition.State> listPositions() {
     return positionsBySymbolIndex == null

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -63,7 +65,12 @@ class WholeDayTest {
     }
     fixture.runCommand("up", "--no-restart").assertExitCode(0);
 
-    assertThat(reconcileAccounts()).isEqualTo(audit);
+    Map<Boolean, List<String>> restoredRows =
+        reconcileAccounts()
+            .lines()
+            .collect(Collectors.partitioningBy(row -> row.contains(",timeline_started,")));
+    assertThat(restoredRows.get(false)).isEqualTo(audit.lines().toList());
+    assertThat(restoredRows.get(true)).hasSize(2).allMatch(row -> row.contains("data_loss=true"));
     assertThat(replayForEachAccount("withdrawal,W-1,,,,,550,"))
         .allMatch(result -> result.get("duplicate").equals("true"));
   }

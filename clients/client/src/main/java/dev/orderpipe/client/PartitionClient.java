@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A gateway's session and queues for one partition. */
 final class PartitionClient {
+  /** Requests wait this long for the successor of a sealed site, before they are refused. */
+  private static final long MAX_SWITCHOVER_NS = TimeUnit.SECONDS.toNanos(2);
+
   private final SessionStatusDecoder status = new SessionStatusDecoder();
 
   private final CalendarTracker calendar;
@@ -37,6 +40,7 @@ final class PartitionClient {
   private RepairSelector repairs;
   private HolderCheck holderCheck;
   private @Nullable DataLoss dataLoss;
+  private long switchoverEndNs = Long.MIN_VALUE;
   private Session session;
   private RequestSender sender;
   private @Nullable String settingsMismatch;
@@ -180,6 +184,10 @@ final class PartitionClient {
 
   /** Continues at the primary of {@code current}. Only a data loss ends the session. */
   void onMapChanged(SiteMap previous, SiteMap current, long nowNs) {
+    switchoverEndNs =
+        current.sealedForId() == SiteMap.SEALED_FOR_STANDBY
+            ? nowNs + MAX_SWITCHOVER_NS
+            : Long.MIN_VALUE;
     if (previous.version() != 0 && previous.timeline().equals(current.timeline())) {
       return;
     }
@@ -379,7 +387,7 @@ final class PartitionClient {
   }
 
   private boolean isRefusing() {
-    return (progress.isStalled() && isAwaitingAnswer())
+    return (progress.isStalled() && isAwaitingAnswer() && nowNs >= switchoverEndNs)
         || (session.isOpen() && !sequencers.isAvailable());
   }
 }

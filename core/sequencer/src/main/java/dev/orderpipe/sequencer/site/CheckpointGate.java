@@ -62,6 +62,10 @@ final class CheckpointGate {
     return false;
   }
 
+  boolean isWaiting() {
+    return waitStartNs != NOT_WAITING;
+  }
+
   boolean hasMismatch() {
     return hasMismatch;
   }

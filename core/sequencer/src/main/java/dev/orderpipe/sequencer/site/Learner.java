@@ -48,6 +48,7 @@ public final class Learner implements LogAppender {
   private final RewindPolicy rewinds;
   private final AtomicLong divergedGauge;
   private final AtomicLong gapGauge;
+  private final WaitMeter waits;
   private long lastDigest;
   private boolean hasOtherHistory;
   private boolean isPromotionDue;
@@ -75,6 +76,7 @@ public final class Learner implements LogAppender {
     random = environment.getRandom();
     fetcher = new EntryFetcher(environment, feed, stamper.getState().getLastSequence());
     gate = new CheckpointGate(monitor);
+    waits = new WaitMeter(environment.getMetrics(), environment.getClock().getMonotonicNs());
     rewinds = new RewindPolicy(monitor.getObservedNs());
     divergedGauge = environment.getMetrics().register(SiteMetrics.DIVERGED);
     gapGauge = environment.getMetrics().register(SiteMetrics.HAS_GAP);
@@ -112,6 +114,7 @@ public final class Learner implements LogAppender {
         && (startTimelineIfDue() || copyNextEntry())) {
       batchCount++;
     }
+    waits.startWait(findWaitCause(), nowNs);
     if (batchCount > 0) {
       reportCatchUp(nowNs);
     }
@@ -120,6 +123,15 @@ public final class Learner implements LogAppender {
       fetcher.requestEntries(agent.getOtherSite(), source, nowNs);
     }
     return batchCount;
+  }
+
+  private WaitMeter.Cause findWaitCause() {
+    if (fetcher.peekEntry() == null) {
+      return WaitMeter.Cause.LINK;
+    } else if (!log.canAppend()) {
+      return WaitMeter.Cause.LOG;
+    }
+    return gate.isWaiting() ? WaitMeter.Cause.CHECKPOINT : WaitMeter.Cause.STAGES;
   }
 
   private void reportCatchUp(long nowNs) {

@@ -25,6 +25,10 @@ public final class SitePolicy implements Policy {
 
   private final SiteAgent agent;
   private SlotTable registeredTable = SlotTable.INITIAL;
+  private long stableIndex;
+
+  /** Follows the last {@code CheckpointStable}, at which a standby can wait for its snapshots. */
+  private long stableSequence;
 
   public SitePolicy(SiteAgent agent) {
     this.agent = agent;
@@ -47,6 +51,10 @@ public final class SitePolicy implements Policy {
               .allMatch(
                   slot -> slot.address().equals(local.nodeAddresses().get(slot.node().index())));
       registeredTable = hasAddresses ? state.getSlotTable() : registeredTable;
+    }
+    if (state.getStableCheckpoint().index() != stableIndex) {
+      stableIndex = state.getStableCheckpoint().index();
+      stableSequence = state.getLastSequence();
     }
     Command command = agent.pollCommand(map);
     return command == null || !state.acceptsSessions()
@@ -90,6 +98,7 @@ public final class SitePolicy implements Policy {
     return standby != null
         && standby.available()
         && standby.map().equals(map)
+        && standby.lastSequence() >= stableSequence
         && standby.lastSequence() <= lastSequence
         && agent.getLagMillis() <= MAX_SWITCHOVER_LAG_MILLIS;
   }

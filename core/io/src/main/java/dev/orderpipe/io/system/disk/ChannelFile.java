@@ -15,6 +15,9 @@ class ChannelFile implements DiskFile {
   private final FileChannel readChannel;
   private final FileChannel writeChannel;
 
+  /** Negative until the first write-back, and after {@link #close}. */
+  private int writeBackDescriptor = NO_DESCRIPTOR;
+
   ChannelFile(Path path, FileChannel channel) {
     this(path, channel, channel);
   }
@@ -54,16 +57,12 @@ class ChannelFile implements DiskFile {
 
   @Override
   public void writeBack(long position, int length) {
-    if (Linux.isAvailable()) {
-      Libc.writeBackRange(path, position, length, /* waits= */ true);
-    }
+    writeBackRange(position, length, /* waits= */ true);
   }
 
   @Override
   public void startWriteBack(long position, int length) {
-    if (Linux.isAvailable()) {
-      Libc.writeBackRange(path, position, length, /* waits= */ false);
-    }
+    writeBackRange(position, length, /* waits= */ false);
   }
 
   @Override
@@ -87,6 +86,24 @@ class ChannelFile implements DiskFile {
   public void close() throws IOException {
     try (readChannel) {
       writeChannel.close();
+    } finally {
+      closeWriteBackDescriptor();
+    }
+  }
+
+  private synchronized void writeBackRange(long position, int length, boolean waits) {
+    if (writeBackDescriptor < 0 && Linux.isAvailable() && writeChannel.isOpen()) {
+      writeBackDescriptor = Libc.openDescriptor(path, Libc.O_RDONLY);
+    }
+    if (writeBackDescriptor >= 0) {
+      Libc.writeBackRange(writeBackDescriptor, position, length, waits);
+    }
+  }
+
+  private synchronized void closeWriteBackDescriptor() {
+    if (writeBackDescriptor >= 0) {
+      Libc.closeDescriptor(writeBackDescriptor);
+      writeBackDescriptor = NO_DESCRIPTOR;
     }
   }
 

@@ -48,18 +48,14 @@ public final class Libc {
     }
   }
 
-  /** Ignores failures. It uses its own descriptor, so the writer's next sync still reports them. */
-  public static void writeBackRange(Path path, long position, int length, boolean waits) {
-    int descriptor = openDescriptor(path, O_RDONLY);
-    if (descriptor >= 0) {
-      SYNC_FILE_RANGE.call(
-          descriptor,
-          position,
-          length,
-          waits ? SYNC_FILE_RANGE_WRITE_AND_WAIT : SYNC_FILE_RANGE_WRITE,
-          0);
-      closeDescriptor(descriptor);
-    }
+  /** Ignores failures, which a sync through another descriptor still reports. */
+  public static void writeBackRange(int descriptor, long position, int length, boolean waits) {
+    SYNC_FILE_RANGE.call(
+        descriptor,
+        position,
+        length,
+        waits ? SYNC_FILE_RANGE_WRITE_AND_WAIT : SYNC_FILE_RANGE_WRITE,
+        0);
   }
 
   public static void evictFromCache(Path path, long length) {

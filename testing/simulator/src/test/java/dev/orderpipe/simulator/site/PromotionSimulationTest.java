@@ -154,6 +154,24 @@ class PromotionSimulationTest {
     assertThat(status.lagMillis()).isGreaterThan(2000);
   }
 
+  @Test
+  void aGatewayRefusesNothingInASwitchoverOfUnderTwoSeconds() throws IOException {
+    startSites(/* seed= */ 2);
+    simulation.runFor(Duration.ofSeconds(1));
+    RecordingGateway client = gateways.getFirst();
+    operator.runPlanUntil(
+        primary.config(), Plan.seal(), () -> tree.getHead(primary.config().getSiteId()).isSealed());
+    faults.setLossBothWays(primary.getProcessNames(), standby.getProcessNames(), 1);
+    int failureCount = client.failureCount;
+    simulation.runFor(Duration.ofMillis(1400));
+    int decisionCount = client.decisions.size();
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(client.failureCount).isEqualTo(failureCount);
+    assertThat(client.decisions).hasSizeGreaterThan(decisionCount + 200);
+  }
+
   private void startSites(long seed) throws IOException {
     simulation = new Simulation(seed);
     random = simulation.createRandom();

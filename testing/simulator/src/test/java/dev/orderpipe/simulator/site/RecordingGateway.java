@@ -37,6 +37,9 @@ final class RecordingGateway implements Agent {
   final SimulatedProcess process;
   final Gateway gateway;
 
+  /** The requests that got no decision. */
+  int failureCount;
+
   private final Simulation simulation;
   private final int gatewayId;
   private final Map<Long, Result> retryResults = new HashMap<>();
@@ -96,7 +99,7 @@ final class RecordingGateway implements Agent {
     if (nowNs >= nextRequestNs) {
       nextRequestNs = nowNs + INTERVAL_NS;
       requestCount++;
-      gateway.submit(createRequest(requestCount), requestCount);
+      failureCount += gateway.submit(createRequest(requestCount), requestCount) == null ? 0 : 1;
     }
     return gateway.doWork(nowNs);
   }
@@ -112,6 +115,8 @@ final class RecordingGateway implements Agent {
     } else if (result.getOutcome().isDecision()) {
       decisions.put(tag, result.copy());
       historyIds.put(tag, gateway.getHistoryId(0, result.getSequence()));
+    } else {
+      failureCount++;
     }
   }
 }

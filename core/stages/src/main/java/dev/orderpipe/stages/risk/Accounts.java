@@ -233,10 +233,7 @@ final class Accounts extends RowCursor {
 
   /** {@code amount} is positive. */
   boolean isAvailable(long amount) {
-    long[] row = slab;
-    long balance = row[offset + BALANCE];
-    return amount <= balance
-        && balance - amount >= row[offset + FILLED_EXPOSURE] + row[offset + TOTAL_VALUE];
+    return isAvailable(slab, offset, amount);
   }
 
   /** Returns whether the exposures of the account and its group then still fit a long. */
@@ -297,19 +294,38 @@ final class Accounts extends RowCursor {
   }
 
   void addToOpenOrders(long countDifference, long valueDifference, int lifetime) {
-    long[] row = slab;
-    int start = offset;
-    recordChange(
-        weighValue(TOTAL_VALUE, valueDifference) + weighValue(TOTAL_COUNT, countDifference));
-    long value = row[start + TOTAL_VALUE] + valueDifference;
-    long count = row[start + TOTAL_COUNT] + countDifference;
-    row[start + TOTAL_VALUE] = value;
-    row[start + TOTAL_COUNT] = count;
-    checkSums(count, value);
+    addToTotals(slab, offset, getRow(), countDifference, valueDifference);
     if (lifetime != DAY) {
       addToParts(countDifference, valueDifference, lifetime);
     }
     addToOuterExposures(lifetime, valueDifference);
+  }
+
+  /**
+   * For the {@link PlainOrderPath}: adds or removes a day order, without selecting its account.
+   * Returns false, and changes nothing, unless the candidate row of {@code request} is that of an
+   * active credit account without a group, no event follows the order, and any value is available.
+   */
+  boolean tryAddToPlainAccount(PlannedRequest request, long orderSequence, long count, long value) {
+    int candidateRow = request.accountRow;
+    if (candidateRow == ABSENT) {
+      return false;
+    }
+    long[] row = getSlab(candidateRow);
+    int start = getOffset(candidateRow);
+    long eventSequence = row[start + UPDATE_SEQUENCE];
+    long differences =
+        (row[start + ACCOUNT] ^ request.getAccount())
+            | (row[start + ATTRIBUTES] & ~IS_OPENED)
+            | (eventSequence ^ expiry.getLatestEventSequence());
+    if (differences != 0
+        || orderSequence < Math.max(eventSequence, row[start + CLOSE_SEQUENCE])
+        || (count > 0 && !isAvailable(row, start, value))) {
+      return false;
+    }
+    addToTotals(row, start, candidateRow, count, value);
+    firm.add(DAY, value);
+    return true;
   }
 
   /** Changes no state. */
@@ -322,6 +338,22 @@ final class Accounts extends RowCursor {
         computeExposure(),
         getFilledExposure(),
         OPEN_COUNT.computeTotal(this, expiry, getValue(UPDATE_SEQUENCE)));
+  }
+
+  private static boolean isAvailable(long[] row, int start, long amount) {
+    long balance = row[start + BALANCE];
+    return amount <= balance
+        && balance - amount >= row[start + FILLED_EXPOSURE] + row[start + TOTAL_VALUE];
+  }
+
+  private void addToTotals(long[] row, int start, int rowId, long countDifference, long valueDifference) {
+    recordChange(
+        row, start, rowId, weighValue(TOTAL_VALUE, valueDifference) + weighValue(TOTAL_COUNT, countDifference));
+    long value = row[start + TOTAL_VALUE] + valueDifference;
+    long count = row[start + TOTAL_COUNT] + countDifference;
+    row[start + TOTAL_VALUE] = value;
+    row[start + TOTAL_COUNT] = count;
+    checkSums(count, value);
   }
 
   private void addToParts(long countDifference, long valueDifference, int lifetime) {

@@ -212,6 +212,33 @@ class OrderRows extends RowCursor {
     setValue(FILLED_VALUE, quantity == 0 ? 0 : value);
   }
 
+  /** Returns whether the key has no row, and the table has fewer than {@code maxSize}. */
+  final boolean canInsertKey(int hash, long rowKey, long secondKey, long maxSize) {
+    LongTable rows = table;
+    return rows.size() < maxSize && rows.findHashedRow(hash, rowKey, secondKey) == ABSENT;
+  }
+
+  /**
+   * Returns whether the candidate row of {@code cancel} has its key and date, any side and symbol of
+   * it, and nothing else but whole numbers: no flag, fill, replace or long symbol.
+   */
+  final boolean tryMoveToPlainRow(PlannedRequest cancel) {
+    moveTo(cancel.orderRow);
+    long[] row = slab;
+    int start = offset;
+    int sideCode = cancel.getSideCode() == 0 ? getSideCode() : cancel.getSideCode();
+    long symbol = row[start + SYMBOL];
+    long differences =
+        (row[start + KEY_HIGH] ^ toRowKey(cancel.getKeyHigh()))
+            | (row[start + SECOND_KEY] ^ toSecondKey(cancel.accountRow, cancel.getKeyLow()))
+            | (row[start + ATTRIBUTES] ^ encodeAttributes(cancel.getEpochDay(), sideCode, OrderExpiry.DAY))
+            | row[start + FILLED_QUANTITY];
+    return differences == 0
+        && (symbol | row[start + UNIT_VALUE] | row[start + OPEN_QUANTITY]) >= 0
+        && (cancel.getSymbolLength() == 0
+            || (cancel.getSymbolLength() <= Long.BYTES && cancel.getSymbolWord(0) == symbol));
+  }
+
   protected final boolean tryMoveToKey(int row, long rowKey, long secondKey) {
     moveTo(row);
     return getValue(KEY_HIGH) == rowKey && getValue(SECOND_KEY) == secondKey;
@@ -234,13 +261,19 @@ class OrderRows extends RowCursor {
 
   /** Must follow {@link #insertRow} unless the limit is the unit value, and there is no client. */
   protected final void setDetails(long limitPrice, long clientHash) {
-    setFlag(HAS_DETAILS, true);
-    setValue(LIMIT_PRICE, limitPrice);
-    setValue(CLIENT_HASH, clientHash);
+    long[] row = slab;
+    int start = offset;
+    recordChange(
+        weighValue(ATTRIBUTES, ~row[start + ATTRIBUTES] & HAS_DETAILS)
+            + weighValue(LIMIT_PRICE, limitPrice - row[start + LIMIT_PRICE])
+            + weighValue(CLIENT_HASH, clientHash - row[start + CLIENT_HASH]));
+    row[start + ATTRIBUTES] |= HAS_DETAILS;
+    row[start + LIMIT_PRICE] = limitPrice;
+    row[start + CLIENT_HASH] = clientHash;
   }
 
   /** Adds and selects a row. {@code hash} is that of {@code rowKey}. */
-  protected final void insertRow(
+  final void insertRow(
       int hash,
       long rowKey,
       long secondKey,
@@ -272,27 +305,26 @@ class OrderRows extends RowCursor {
   }
 
   /** Removes the selected row, whose fill totals are 0. {@code hash} is that of its key. */
-  protected final void deleteRow(int hash) {
+  final void deleteRow(int hash) {
     if (hasFlag(HAS_DETAILS)) {
       setDetails(0, 0);
     }
     long[] row = slab;
     int start = offset;
-    recordChange(
-        -(weighValue(KEY_HIGH, row[start + KEY_HIGH])
+    long weightedSum =
+        weighValue(KEY_HIGH, row[start + KEY_HIGH])
             + weighValue(SECOND_KEY, row[start + SECOND_KEY])
             + weighValue(ATTRIBUTES, row[start + ATTRIBUTES])
             + weighValue(SEQUENCE, row[start + SEQUENCE])
             + weighValue(SYMBOL, row[start + SYMBOL])
             + weighValue(UNIT_VALUE, row[start + UNIT_VALUE])
-            + weighValue(OPEN_QUANTITY, row[start + OPEN_QUANTITY])));
+            + weighValue(OPEN_QUANTITY, row[start + OPEN_QUANTITY]);
+    releaseRow(hash, weightedSum);
     row[start + KEY_HIGH] = 0;
-    row[start + SECOND_KEY] = 0;
     row[start + ATTRIBUTES] = 0;
     row[start + SEQUENCE] = 0;
     row[start + SYMBOL] = 0;
     row[start + UNIT_VALUE] = 0;
     row[start + OPEN_QUANTITY] = 0;
-    releaseRow(hash);
   }
 }

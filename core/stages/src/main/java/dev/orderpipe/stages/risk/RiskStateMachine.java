@@ -38,6 +38,7 @@ public final class RiskStateMachine implements StateMachine {
   private final RiskState state;
   private final BatchPrefetcher prefetcher;
   private final OrderChecks checks;
+  private final PlainOrderPath plainPath;
   private final OrderRules orderRules;
   private final VenueRules venueRules;
   private final Ledger ledger;
@@ -46,6 +47,7 @@ public final class RiskStateMachine implements StateMachine {
   private final RiskQueries queries;
   private final RiskAlerts alerts;
   private final RiskGauges gauges;
+  private boolean usesPlainPath = true;
   private boolean hasNewBatch;
   private boolean hasStaleGauges = true;
   private int recordsSinceSpareCheck = SPARE_CHECK_INTERVAL;
@@ -57,6 +59,7 @@ public final class RiskStateMachine implements StateMachine {
     prefetcher = new BatchPrefetcher(state);
     checks = new OrderChecks(state);
     orderRules = new OrderRules(state, checks);
+    plainPath = new PlainOrderPath(state);
     venueRules = new VenueRules(state);
     ledger = new Ledger(state);
     sweeper = new OrderSweeper(tables.orders(), tables.accounts(), state.orders, state.settings);
@@ -110,6 +113,11 @@ public final class RiskStateMachine implements StateMachine {
     RiskInvariants.checkState(state);
   }
 
+  /** For a test that compares both paths. */
+  void disablePlainPath() {
+    usesPlainPath = false;
+  }
+
   @Override
   public boolean prepareBatch(BatchReader batch) throws InsufficientMemoryException {
     return tableSet.tryReserveMemory();
@@ -130,31 +138,40 @@ public final class RiskStateMachine implements StateMachine {
       BatchReader input, BatchWriter output, long[] stateHashes, int start, int count) {
     // Each load of a reference from a field costs a collector barrier and a null check.
     PlannedRequest[] requests = prefetcher.getRequests();
-    Accounts account = accounts;
-    OrderRules rules = orderRules;
+    PlainOrderPath shortcut = plainPath;
     TableSet tables = tableSet;
+    boolean mayBePlain = usesPlainPath && shortcut.updateIsEnabled();
     for (int i = 0; i < count; i++) {
       PlannedRequest request = requests[i];
       if (request.isFirstInRun) {
         output.beginRun(request.sessionId, request.requestNumber, request.oldestUnanswered);
       }
-      int type = request.type;
-      long sequence = request.sequence;
-      if (!ForwardedRequest.isForwarded(type)) {
-        applyOtherRecord(moveToRecord(input, sequence), output);
-      } else if (!account.selectAccount(request.getAccount(), request.accountRow)) {
-        appendDecision(decideUnknownAccount(request), request, output);
-      } else if (type == ForwardedRequest.ORDER_CODE) {
-        appendDecision(rules.decideOrder(request), request, output);
-      } else if (type == ForwardedRequest.CANCEL_CODE) {
-        rules.decideCancel(request, output);
+      if (mayBePlain && shortcut.tryAccept(request)) {
+        appendDecision(Reason.OK, request, output);
       } else {
-        applyOtherRequest(request, output);
+        applyRecord(input, request, output);
+        mayBePlain = mayBePlain && shortcut.updateIsEnabled();
       }
+      long sequence = request.sequence;
       if ((sequence & (OrderSweeper.STEP_INTERVAL - 1)) == 0) {
         sweeper.runStep(sequence);
       }
       stateHashes[start + i] = tables.getContentHash();
+    }
+  }
+
+  private void applyRecord(BatchReader input, PlannedRequest request, BatchWriter output) {
+    int type = request.type;
+    if (!ForwardedRequest.isForwarded(type)) {
+      applyOtherRecord(moveToRecord(input, request.sequence), output);
+    } else if (!accounts.selectAccount(request.getAccount(), request.accountRow)) {
+      appendDecision(decideUnknownAccount(request), request, output);
+    } else if (type == ForwardedRequest.ORDER_CODE) {
+      appendDecision(orderRules.decideOrder(request), request, output);
+    } else if (type == ForwardedRequest.CANCEL_CODE) {
+      orderRules.decideCancel(request, output);
+    } else {
+      applyOtherRequest(request, output);
     }
   }
 

@@ -107,9 +107,11 @@ final class KeyIndex extends Slabs {
 
   /** Stores each key's hash, and the slab index above the offset of the first group to search. */
   void locateKeys(long[] keys, int count, int[] hashes, long[] entryLocations) {
+    long[] buckets = directory;
+    int depth = directoryDepth;
     for (int i = 0; i < count; i++) {
       int hash = hashKey(keys[i]);
-      int location = (int) getBucket(hash);
+      int location = (int) buckets[getPrefix(hash, depth)];
       hashes[i] = hash;
       entryLocations[i] =
           ((long) (location >>> UNIT_INDEX_BITS) << Integer.SIZE)
@@ -130,8 +132,8 @@ final class KeyIndex extends Slabs {
   }
 
   /** Returns a row with the hash, or ABSENT. It examines one entry, without a branch. */
-  int findCandidateRow(int hash, long entryLocation) {
-    long[] slab = getAllSlabs()[(int) (entryLocation >>> Integer.SIZE)];
+  static int findCandidateRow(long[][] slabs, int hash, long entryLocation) {
+    long[] slab = slabs[(int) (entryLocation >>> Integer.SIZE)];
     int offset = (int) entryLocation;
     long entry = slab[offset + 1 + getFirstIndex(matchTag(slab[offset], hash))];
     int difference = getHash(entry) ^ hash;

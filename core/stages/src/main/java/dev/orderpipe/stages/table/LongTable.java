@@ -153,9 +153,9 @@ public final class LongTable extends Rows {
     int offset = getOffset(row);
     long key = slab[offset];
     Invariants.check(key != 0, "a removed row is occupied", tableId, row);
-    recordChange(slab, offset, row, -RowHasher.sumColumns(slab, offset, columnCount));
-    Arrays.fill(slab, offset, offset + columnCount, 0);
-    releaseRow(slab, offset, row, hashKey(key));
+    releaseRow(slab, offset, row, hashKey(key), RowHasher.sumColumns(slab, offset, columnCount));
+    slab[offset] = 0;
+    Arrays.fill(slab, offset + LINKS + 1, offset + columnCount, 0);
   }
 
   /**
@@ -260,10 +260,10 @@ public final class LongTable extends Rows {
   }
 
   /** See {@link RowCursor#releaseRow}. */
-  void releaseRow(long[] slab, int offset, int row, int hash) {
+  void releaseRow(long[] slab, int offset, int row, int hash, long weightedSum) {
     index.removeRow(hash, row);
     int next = firstVacantRow;
-    recordChange(slab, offset, row, (next + 1L) * LINKS_WEIGHT);
+    recordChange(slab, offset, row, (next + 1L) * LINKS_WEIGHT - weightedSum);
     slab[offset + LINKS] = next + 1L;
     setPreviousVacant(next, row);
     firstVacantRow = row;

@@ -66,6 +66,11 @@ public class RowCursor {
    * Must precede writes to {@link #slab}, whose differences have the sum of {@link #weighValue}.
    */
   protected final void recordChange(long weightedDifference) {
+    recordChange(slab, offset, row, weightedDifference);
+  }
+
+  /** Like the other overload, for any row. */
+  protected final void recordChange(long[] slab, int offset, int row, long weightedDifference) {
     SharedTableState state = shared;
     if (slab[offset + Rows.STAMP] < state.epochStamp) {
       table.getCapture().recordFirstChange(slab, offset, row);
@@ -88,9 +93,22 @@ public class RowCursor {
     rows.occupyRow(newSlab, offset, newRow, hash, weightedSum);
   }
 
-  /** Removes the row, whose key had {@code hash}, once the caller has set all its columns to 0. */
-  protected final void releaseRow(int hash) {
-    table.releaseRow(slab, offset, row, hash);
+  /**
+   * Removes the row, whose key has {@code hash}. The caller must then set its columns to 0, except
+   * column 1, which links the vacant rows.
+   *
+   * @param weightedSum the sum of {@link #weighValue} over its values
+   */
+  protected final void releaseRow(int hash, long weightedSum) {
+    table.releaseRow(slab, offset, row, hash, weightedSum);
+  }
+
+  protected final long[] getSlab(int row) {
+    return table.getSlab(row);
+  }
+
+  protected final int getOffset(int row) {
+    return table.getOffset(row);
   }
 
   protected static long weighValue(int column, long value) {

@@ -43,8 +43,12 @@ public final class RowPrefetcher {
    * LongTable#ABSENT}. The row may have another key, and an absent key may be in the table.
    */
   public int[] findCandidateRows() {
-    for (int i = 0; i < keyCount; i++) {
-      candidateRows[i] = index.findCandidateRow(hashes[i], entryLocations[i]);
+    long[][] slabs = index.getAllSlabs();
+    int[] keyHashes = hashes;
+    long[] locations = entryLocations;
+    int[] rows = candidateRows;
+    for (int i = 0, count = keyCount; i < count; i++) {
+      rows[i] = KeyIndex.findCandidateRow(slabs, keyHashes[i], locations[i]);
     }
     return candidateRows;
   }
@@ -54,11 +58,14 @@ public final class RowPrefetcher {
    * stores each result in {@code rowsByKey}, at the index of its key.
    */
   public int[] findCandidateRows(int[] keyIndexes, int count, int[] rowsByKey) {
-    KeyIndex keyIndex = index;
+    long[][] slabs = index.getAllSlabs();
+    int[] keyHashes = hashes;
+    long[] locations = entryLocations;
+    int[] rows = candidateRows;
     for (int i = 0; i < count; i++) {
       int selected = keyIndexes[i];
-      int row = keyIndex.findCandidateRow(hashes[selected], entryLocations[selected]);
-      candidateRows[i] = row;
+      int row = KeyIndex.findCandidateRow(slabs, keyHashes[selected], locations[selected]);
+      rows[i] = row;
       rowsByKey[selected] = row;
     }
     return candidateRows;

@@ -71,7 +71,7 @@
     <data name="symbol" id="10" type="Ascii"/>
   </sbe:message>
 
-  <!-- The bodies of OrderState records follow. nextCursor is 0 in the last page. -->
+  <!-- The bodies of OrderState records follow; see PageEntries. nextCursor is 0 in the last page. -->
   <sbe:message name="OrderPage" id="123">
     <field name="nextCursor" id="1" type="int64"/>
   </sbe:message>

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param packedFilledQuantity the sum of the order's fills less its busts, or {@link
  *     Result#NOT_STORED}
  * @param packedFilledValue the same sum of quantity times price, without a multiplier
- * @param isNamedByReplace whether the query found the open order by the ID of a replace
+ * @param isNamedByReplace whether the query found the order by the ID of a replace
  * @param packedPendingOpenQuantity that of a pending replace
  * @param packedPendingPrice the limit of a pending replace, or 0 without one
  */

@@ -15,6 +15,7 @@ import dev.orderpipe.protocol.record.ControlStateDecoder;
 import dev.orderpipe.protocol.record.InstrumentStateDecoder;
 import dev.orderpipe.protocol.record.OrderPageDecoder;
 import dev.orderpipe.protocol.record.OrderStateDecoder;
+import dev.orderpipe.protocol.record.PageEntries;
 import dev.orderpipe.protocol.record.PositionPageDecoder;
 import dev.orderpipe.protocol.record.PositionStateDecoder;
 import dev.orderpipe.protocol.record.RecordType;
@@ -61,9 +62,8 @@ final class ReplyDetails {
             AccountType.get(account.accountType()), AccountStatus.get(account.status()));
       }
       case ORDER_STATE -> result.setOrderState(decodeOrderState(buffer, offset));
-      case ORDER_PAGE -> result.setOpenOrders(decodeOrderPage(buffer, offset, offset + length));
-      case POSITION_PAGE ->
-          result.setPositions(decodePositionPage(buffer, offset, offset + length));
+      case ORDER_PAGE -> result.setOpenOrders(decodeOrderPage(buffer, offset, length));
+      case POSITION_PAGE -> result.setPositions(decodePositionPage(buffer, offset, length));
       case INSTRUMENT_STATE -> result.setInstrument(decodeInstrument(buffer, offset));
       case CONTROL_STATE -> {
         control.wrap(buffer, offset, ControlStateDecoder.BLOCK_LENGTH, VERSION);
@@ -73,24 +73,20 @@ final class ReplyDetails {
     }
   }
 
-  private Page<OrderState> decodeOrderPage(Buffer buffer, int offset, int endOffset) {
+  private Page<OrderState> decodeOrderPage(Buffer buffer, int offset, int length) {
     List<OrderState> entries = new ArrayList<>();
-    for (int next = offset + OrderPageDecoder.BLOCK_LENGTH;
-        next < endOffset;
-        next = order.limit()) {
-      entries.add(decodeOrderState(buffer, next));
+    for (Buffer entry : PageEntries.unpackEntries(buffer, offset, length)) {
+      entries.add(decodeOrderState(entry, 0));
     }
     return new Page<>(
         entries, buffer.getLong(offset + OrderPageDecoder.nextCursorEncodingOffset()));
   }
 
-  private static Page<Position> decodePositionPage(Buffer buffer, int offset, int endOffset) {
+  private static Page<Position> decodePositionPage(Buffer buffer, int offset, int length) {
     List<Position> entries = new ArrayList<>();
     PositionStateDecoder position = new PositionStateDecoder();
-    for (int next = offset + PositionPageDecoder.BLOCK_LENGTH;
-        next < endOffset;
-        next = position.limit()) {
-      position.wrap(buffer, next, PositionStateDecoder.BLOCK_LENGTH, VERSION);
+    for (Buffer entry : PageEntries.unpackEntries(buffer, offset, length)) {
+      position.wrap(entry, 0, PositionStateDecoder.BLOCK_LENGTH, VERSION);
       entries.add(
           new Position(
               position.symbol(),

@@ -346,9 +346,13 @@ final class Accounts extends RowCursor {
         && balance - amount >= row[start + FILLED_EXPOSURE] + row[start + TOTAL_VALUE];
   }
 
-  private void addToTotals(long[] row, int start, int rowId, long countDifference, long valueDifference) {
+  private void addToTotals(
+      long[] row, int start, int rowId, long countDifference, long valueDifference) {
     recordChange(
-        row, start, rowId, weighValue(TOTAL_VALUE, valueDifference) + weighValue(TOTAL_COUNT, countDifference));
+        row,
+        start,
+        rowId,
+        weighValue(TOTAL_VALUE, valueDifference) + weighValue(TOTAL_COUNT, countDifference));
     long value = row[start + TOTAL_VALUE] + valueDifference;
     long count = row[start + TOTAL_COUNT] + countDifference;
     row[start + TOTAL_VALUE] = value;

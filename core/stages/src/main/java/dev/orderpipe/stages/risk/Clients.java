@@ -99,7 +99,7 @@ final class Clients extends RowCursor {
       return ordersPerSecond != 0 ? Reason.TOO_MANY_ACCOUNTS : Reason.OK;
     }
     setValue(ORDERS_PER_SECOND, ordersPerSecond);
-    setValue(WINDOW.countColumn(), 0);
+    WINDOW.clear(this);
     removeIfUnused();
     return Reason.OK;
   }

@@ -10,19 +10,20 @@ import dev.orderpipe.stages.table.RowCursor;
  * window takes the row of one that has ended, so the table follows the highest rate of orders.
  */
 final class DuplicateWindows extends RowCursor {
-  private static final int VALUE_HASH = 0;
-  private static final int ACCOUNT = 1;
+  /** The hash of the values, and the account. */
   static final int KEY_COLUMN_COUNT = 2;
+
   private static final RateWindow WINDOW = new RateWindow(2, 3);
   static final int COLUMN_COUNT = 4;
 
   private final RiskSettings settings;
 
-  /** The next row to reuse. The rows are reused in turn, so it is about the oldest. */
+  /** The next row to reuse. The rows are reused in turn, and the table grows while it is in use. */
   private final Setting reuseOrdinal;
 
-  /** Starts with the selected key. */
-  private final long[] newRow = new long[COLUMN_COUNT];
+  // The selected key.
+  private long selectedHash;
+  private long selectedAccount;
 
   DuplicateWindows(LongTable table, RiskSettings settings) {
     super(table);
@@ -30,7 +31,7 @@ final class DuplicateWindows extends RowCursor {
     reuseOrdinal = settings.duplicateOrdinal;
   }
 
-  /** {@code symbolKey} is from {@link Instruments#toRowKey}. The result is not 0. */
+  /** {@code symbolKey} is from {@link Instruments#toRowKey}. The result is odd. */
   static long hashValues(ForwardedRequest order, long symbolKey, int sideCode) {
     long first = BatchDigest.HASHER.hashLongLongLongToLong(order.getAccount(), symbolKey, sideCode);
     return BatchDigest.HASHER.hashLongLongLongToLong(
@@ -44,16 +45,15 @@ final class DuplicateWindows extends RowCursor {
 
   /** Selects the window of the orders with these values, and returns their number. */
   long selectWindow(long account, long valueHash, long nowMicros) {
-    newRow[VALUE_HASH] = valueHash;
-    newRow[ACCOUNT] = account;
+    selectedHash = valueHash;
+    selectedAccount = account;
     moveTo(table.findRow(valueHash, account));
     return WINDOW.getCount(this, nowMicros);
   }
 
   void countOrder(long nowMicros) {
-    if (isAbsent()) {
-      removeOldRow(nowMicros);
-      moveTo(table.insertRow(newRow));
+    if (WINDOW.getCount(this, nowMicros) == 0) {
+      beginWindow(nowMicros);
     }
     WINDOW.countOrder(this, nowMicros);
   }
@@ -66,16 +66,21 @@ final class DuplicateWindows extends RowCursor {
     }
   }
 
-  /** Each removal precedes an insertion, which takes the same row, so no row is vacant. */
-  private void removeOldRow(long nowMicros) {
-    if (table.size() == 0) {
-      return;
+  private void beginWindow(long nowMicros) {
+    if (!isAbsent()) {
+      // A window that began again in its row would block the reuse. No hash of values is even.
+      replaceKey(2 * (getRow() + 1L), 0);
     }
     int ordinal = (int) reuseOrdinal.get();
-    reuseOrdinal.set(ordinal + 1 == table.getRowCount() ? 0 : ordinal + 1);
-    moveTo(table.getRowAt(ordinal));
-    if (WINDOW.getCount(this, nowMicros) == 0 || table.size() >= settings.getMaxWindows()) {
-      table.removeRow(getRow());
+    int size = table.size();
+    if (size == 0
+        || (WINDOW.getCount(moveTo(table.getRowAt(ordinal)), nowMicros) > 0
+            && size < settings.getMaxWindows())) {
+      insertKey(selectedHash, selectedAccount);
+    } else {
+      reuseOrdinal.set(ordinal + 1 == size ? 0 : ordinal + 1);
+      replaceKey(selectedHash, selectedAccount);
+      WINDOW.clear(this);
     }
   }
 }

@@ -28,6 +28,9 @@ final class FillTotals {
 
   static final int COLUMN_COUNT = 6;
 
+  /** Is added to the origin if the key is that of a replace. */
+  private static final int IS_REPLACE_NAME = 4;
+
   /** What has created a row. The codes are part of the snapshot format. */
   enum Origin {
     /** A fill of an order that was not open. An evicted row may have had earlier fills. */
@@ -125,12 +128,20 @@ final class FillTotals {
     if (!cursor.isAbsent() && cursor.getValue(SEQUENCE) < orderSequence) {
       return false;
     }
-    return cursor.getValue(ORIGIN) != Origin.LATE_FILL.code
-        || orderSequence > settings.evictedSequence.get();
+    return !hasOrigin(Origin.LATE_FILL) || orderSequence > settings.evictedSequence.get();
   }
 
   boolean hasOrigin(Origin origin) {
-    return cursor.getValue(ORIGIN) == origin.code;
+    return (cursor.getValue(ORIGIN) & ~IS_REPLACE_NAME) == origin.code;
+  }
+
+  boolean isReplaceName() {
+    return (cursor.getValue(ORIGIN) & IS_REPLACE_NAME) != 0;
+  }
+
+  /** Follows {@link #storeTotals}. */
+  void markReplaceName() {
+    cursor.addToValue(ORIGIN, IS_REPLACE_NAME);
   }
 
   long getQuantity() {

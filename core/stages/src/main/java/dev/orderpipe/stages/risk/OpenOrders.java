@@ -411,26 +411,22 @@ final class OpenOrders extends OrderRows {
       removeName(pendingRow, origin, sequence);
     }
     removeName(row, origin, sequence);
-    storeTotals(getRowKey(), getKeyLow(), getEpochDay(), origin, sequence);
-    setFillTotals(0, 0);
+    // Without a row, a status query reports an order that was cancelled without fills.
+    if (getFilledQuantity() != 0) {
+      fills.selectOrder(getRowKey(), getKeyLow(), getEpochDay());
+      fills.storeTotals(origin, getFilledQuantity(), getFilledValue(), sequence);
+      setFillTotals(0, 0);
+    }
   }
 
   /** Removes the replace in {@code row}, unless that is {@link LongTable#ABSENT}. */
   private void removeName(int row, Origin origin, long sequence) {
     if (row != ABSENT) {
       Replaces name = replaces.selectRow(row);
-      storeTotals(name.getRowKey(), name.getKeyLow(), name.getEpochDay(), origin, sequence);
-      name.removeSelectedRow();
-    }
-  }
-
-  /**
-   * Without a row, a status query of the name reports an order that was cancelled without fills.
-   */
-  private void storeTotals(long rowKey, int keyLow, int epochDay, Origin origin, long sequence) {
-    if (getFilledQuantity() != 0 || origin == Origin.FORMER_NAME) {
-      fills.selectOrder(rowKey, keyLow, epochDay);
+      fills.selectOrder(name.getRowKey(), name.getKeyLow(), name.getEpochDay());
       fills.storeTotals(origin, getFilledQuantity(), getFilledValue(), sequence);
+      fills.markReplaceName();
+      name.removeSelectedRow();
     }
   }
 

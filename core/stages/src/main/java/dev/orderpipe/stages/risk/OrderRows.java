@@ -219,8 +219,8 @@ class OrderRows extends RowCursor {
   }
 
   /**
-   * Returns whether the candidate row of {@code cancel} has its key and date, any side and symbol of
-   * it, and nothing else but whole numbers: no flag, fill, replace or long symbol.
+   * Returns whether the candidate row of {@code cancel} has its key and date, any side and symbol
+   * of it, and nothing else but whole numbers: no flag, fill, replace or long symbol.
    */
   final boolean tryMoveToPlainRow(PlannedRequest cancel) {
     moveTo(cancel.orderRow);
@@ -231,7 +231,8 @@ class OrderRows extends RowCursor {
     long differences =
         (row[start + KEY_HIGH] ^ toRowKey(cancel.getKeyHigh()))
             | (row[start + SECOND_KEY] ^ toSecondKey(cancel.accountRow, cancel.getKeyLow()))
-            | (row[start + ATTRIBUTES] ^ encodeAttributes(cancel.getEpochDay(), sideCode, OrderExpiry.DAY))
+            | (row[start + ATTRIBUTES]
+                ^ encodeAttributes(cancel.getEpochDay(), sideCode, OrderExpiry.DAY))
             | row[start + FILLED_QUANTITY];
     return differences == 0
         && (symbol | row[start + UNIT_VALUE] | row[start + OPEN_QUANTITY]) >= 0

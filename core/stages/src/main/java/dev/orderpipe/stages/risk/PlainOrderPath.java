@@ -4,8 +4,9 @@ import dev.orderpipe.protocol.record.ForwardedRequest;
 
 /**
  * A shortcut that accepts the commonest orders and cancels of credit accounts in half of the
- * instructions; see journal/risk-stage-batches.md. It rejects nothing: the {@link OrderRules} decide
- * every request that it declines. Where it accepts, they would produce the same output and rows.
+ * instructions; see journal/risk-stage-batches.md. It rejects nothing: the {@link OrderRules}
+ * decide every request that it declines. Where it accepts, they would produce the same output and
+ * rows.
  */
 final class PlainOrderPath {
   private final RiskState state;
@@ -26,7 +27,8 @@ final class PlainOrderPath {
   boolean updateIsEnabled() {
     currentDay = (int) state.settings.currentDay.get();
     maxOpenOrders = state.settings.maxOpenOrders.get();
-    return state.controls.isEmpty() && (state.instruments.getCount() | state.replaces.getCount()) == 0;
+    return state.controls.isEmpty()
+        && (state.instruments.getCount() | state.replaces.getCount()) == 0;
   }
 
   /** Returns false, and changes nothing, unless the request is plain and accepted as {@code OK}. */
@@ -40,7 +42,8 @@ final class PlainOrderPath {
     long quantity = order.getQuantity();
     long price = order.getPriceOrAmount();
     // Small factors have no fraction and no overflow. A market order has a variant.
-    if ((((quantity | price) >>> (Integer.SIZE - 1)) | order.getVariant() | order.getClientHash()) != 0
+    if ((((quantity | price) >>> (Integer.SIZE - 1)) | order.getVariant() | order.getClientHash())
+            != 0
         || order.getSymbolLength() > Long.BYTES
         || order.getEpochDay() > currentDay) {
       return false;
@@ -53,9 +56,17 @@ final class PlainOrderPath {
         || !accounts.tryAddToPlainAccount(order, order.sequence, 1, quantity * price)) {
       return false;
     }
-    int attributes = OrderRows.encodeAttributes(order.getEpochDay(), order.getSideCode(), OrderExpiry.DAY);
+    int attributes =
+        OrderRows.encodeAttributes(order.getEpochDay(), order.getSideCode(), OrderExpiry.DAY);
     rows.insertRow(
-        order.keyHash, rowKey, secondKey, attributes, order.sequence, order.getSymbolWord(0), price, quantity);
+        order.keyHash,
+        rowKey,
+        secondKey,
+        attributes,
+        order.sequence,
+        order.getSymbolWord(0),
+        price,
+        quantity);
     return true;
   }
 

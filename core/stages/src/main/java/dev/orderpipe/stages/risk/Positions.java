@@ -39,7 +39,6 @@ final class Positions extends RowCursor {
   private final OrderExpiry expiry;
   private final RiskSettings settings;
   private final RowCursor neighbour;
-  private final long[] newRow = new long[COLUMN_COUNT];
 
   Positions(LongTable table, RiskState state) {
     super(table);
@@ -93,8 +92,7 @@ final class Positions extends RowCursor {
     if (isAbsent()) {
       int instrumentRow = instruments.ensureRow();
       instruments.addReferences(instrumentRow, 1);
-      newRow[KEY] = toRowKey(accounts.getRow(), instrumentRow, isShort);
-      moveTo(table.insertRow(newRow));
+      insertKey(toRowKey(accounts.getRow(), instrumentRow, isShort), 0);
       if (isShort) {
         accounts.markShorted();
       }

@@ -12,6 +12,10 @@ record RateWindow(int startColumn, int countColumn) {
     return ageMicros >= 0 && ageMicros < LENGTH_MICROS ? row.getValue(countColumn) : 0;
   }
 
+  void clear(RowCursor row) {
+    row.setValue(countColumn, 0);
+  }
+
   void countOrder(RowCursor row, long nowMicros) {
     long count = getCount(row, nowMicros);
     if (count == 0) {

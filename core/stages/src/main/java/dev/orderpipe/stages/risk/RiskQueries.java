@@ -28,6 +28,7 @@ import dev.orderpipe.protocol.record.OrderPageEncoder;
 import dev.orderpipe.protocol.record.OrderQueryDecoder;
 import dev.orderpipe.protocol.record.OrderStateEncoder;
 import dev.orderpipe.protocol.record.OrderType;
+import dev.orderpipe.protocol.record.PageEntries;
 import dev.orderpipe.protocol.record.PositionPageEncoder;
 import dev.orderpipe.protocol.record.PositionStateEncoder;
 import dev.orderpipe.protocol.record.PositionsQueryDecoder;
@@ -53,6 +54,8 @@ final class RiskQueries {
   private final InstrumentStateEncoder instrumentState = new InstrumentStateEncoder();
   private final TextField queriedSymbol = new TextField();
   private final Buffer symbol = new Buffer(Limits.MAX_SYMBOL_LENGTH);
+  private final Buffer entry = new Buffer(PageEntries.MAX_ENTRY_BYTES);
+  private final Buffer packedEntry = new Buffer(PageEntries.MAX_ENTRY_BYTES);
   private final RiskState state;
   private final Positions position;
 
@@ -172,13 +175,13 @@ final class RiskQueries {
       int ordinal = orders.moveToPreviousRow(state.accounts.getRow(), start, end);
       if (ordinal != ABSENT && !orders.isStale()) {
         orders.selectCurrentRow();
-        orders.selectSymbol();
-        if (!fitsPage(output, offset + OrderStateEncoder.BLOCK_LENGTH)) {
+        orderState.wrap(entry, 0);
+        encodeOpenOrder();
+        int nextOffset = appendEntry(orderState.limit(), output, offset);
+        if (nextOffset == offset) {
           break;
         }
-        orderState.wrap(output.getBuffer(), offset);
-        encodeOpenOrder();
-        offset = orderState.limit();
+        offset = nextOffset;
       }
       end = ordinal == ABSENT ? start : ordinal;
     }
@@ -195,26 +198,30 @@ final class RiskQueries {
     for (; row != ABSENT; row = position.getNextRow()) {
       position.selectRow(row);
       state.instruments.moveTo(position.getInstrumentRow());
-      if (!fitsPage(output, offset + PositionStateEncoder.BLOCK_LENGTH)) {
+      positionState
+          .wrap(entry, 0)
+          .quantity(Quantities.fromMillionths(position.getQuantity()))
+          .claimedQuantity(Quantities.fromMillionths(position.getClaim()))
+          .collateral(position.getCollateral())
+          .isShort(Flags.encode(position.isShort()))
+          .putSymbol(symbol.byteArray(), 0, state.instruments.copySymbol(symbol));
+      int nextOffset = appendEntry(positionState.limit(), output, offset);
+      if (nextOffset == offset) {
         break;
       }
-      offset =
-          positionState
-              .wrap(output.getBuffer(), offset)
-              .quantity(Quantities.fromMillionths(position.getQuantity()))
-              .claimedQuantity(Quantities.fromMillionths(position.getClaim()))
-              .collateral(position.getCollateral())
-              .isShort(Flags.encode(position.isShort()))
-              .putSymbol(symbol.byteArray(), 0, state.instruments.copySymbol(symbol))
-              .limit();
+      offset = nextOffset;
     }
     endPage(output, RecordType.POSITION_PAGE, row + 1L, offset);
   }
 
-  /** Returns whether the selected symbol, with its length byte, fits at {@code symbolOffset}. */
-  private boolean fitsPage(BatchWriter output, int symbolOffset) {
-    return symbolOffset + 1 + state.instruments.copySymbol(symbol)
-        <= output.getBodyOffset() + BatchLayout.MAX_BODY_BYTES;
+  /** Returns the offset after {@link #entry} in the page, or {@code offset} if it does not fit. */
+  private int appendEntry(int length, BatchWriter output, int offset) {
+    int packedLength = PageEntries.packEntry(entry, length, packedEntry);
+    if (offset + packedLength > output.getBodyOffset() + BatchLayout.MAX_BODY_BYTES) {
+      return offset;
+    }
+    output.getBuffer().putBytes(offset, packedEntry, 0, packedLength);
+    return offset + packedLength;
   }
 
   /** Both types of pages start with the cursor. */
@@ -284,7 +291,7 @@ final class RiskQueries {
         .price(0)
         .openQuantity(0)
         .variant((short) 0)
-        .isNamedByReplace(Flags.encode(false))
+        .isNamedByReplace(Flags.encode(fills.isReplaceName()))
         .pendingOpenQuantity(0)
         .pendingPrice(0)
         .putSymbol(symbol.byteArray(), 0, 0);

@@ -37,7 +37,7 @@ final class VenueRules {
     if (type == ForwardedRequest.FILL_CODE || type == ForwardedRequest.BUST_CODE) {
       boolean isFill = type == ForwardedRequest.FILL_CODE;
       if (!isOpen || !orders.matchesRequest(event)) {
-        return decideWithoutOrder(event, isFill, sequence);
+        return decideWithoutOrder(event, isFill, /* namesOpenOrder= */ isOpen);
       }
       orders.selectSymbol();
       trade.beginPlan(event, orders.getPositionRow());
@@ -170,7 +170,7 @@ final class VenueRules {
         : Decimals.subtractQuantities(quantity, filledQuantity);
   }
 
-  private Reason decideWithoutOrder(PlannedRequest event, boolean isFill, long sequence) {
+  private Reason decideWithoutOrder(PlannedRequest event, boolean isFill, boolean namesOpenOrder) {
     int sideCode = event.getSideCode();
     if (accounts.isCash() && (sideCode == 0 || event.getSymbolLength() == 0)) {
       return Reason.SYMBOL_REQUIRED;
@@ -190,13 +190,16 @@ final class VenueRules {
       return Reason.TOO_MANY_ACCOUNTS;
     }
     trade.applyPlan();
-    fills.selectOrder(
-        OrderRows.toRowKey(event.getKeyHigh()), event.getKeyLow(), event.getEpochDay());
-    if (!isFill) {
-      fills.subtractBust(event);
-      return Reason.OK;
+    // The totals of an open order must not include an event that does not match it.
+    if (!namesOpenOrder) {
+      fills.selectOrder(
+          OrderRows.toRowKey(event.getKeyHigh()), event.getKeyLow(), event.getEpochDay());
+      if (isFill) {
+        fills.addLateFill(event, event.sequence);
+      } else {
+        fills.subtractBust(event);
+      }
     }
-    fills.addLateFill(event, sequence);
-    return Reason.LATE_FILL;
+    return isFill ? Reason.LATE_FILL : Reason.OK;
   }
 }

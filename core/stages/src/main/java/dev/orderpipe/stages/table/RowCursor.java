@@ -4,7 +4,8 @@ import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
 /**
  * Reads and changes one row of a {@link LongTable}, whose memory it locates only once. On the row
- * {@link LongTable#ABSENT} every value is 0, and a change throws. No key column may be changed.
+ * {@link LongTable#ABSENT} every value is 0, and a change throws. Only {@link #replaceKey} may
+ * change a key.
  *
  * <p>The views that every request uses extend it, because each further reference costs a collector
  * barrier and a null check.
@@ -101,6 +102,23 @@ public class RowCursor {
    */
   protected final void releaseRow(int hash, long weightedSum) {
     table.releaseRow(slab, offset, row, hash, weightedSum);
+  }
+
+  /** Moves to a new row that has only a key, of one or two columns. That must be absent. */
+  protected final void insertKey(long key, long secondKey) {
+    allocateRow(table.hashKey(key), weighValue(0, key) + weighValue(1, secondKey));
+    slab[offset] = key;
+    slab[offset + 1] = secondKey;
+  }
+
+  /** Gives the row another key of two columns, which must be absent. The other columns stay. */
+  protected final void replaceKey(long key, long secondKey) {
+    KeyIndex index = table.getIndex();
+    index.removeRow(index.hashKey(getValue(0)), row);
+    recordChange(weighValue(0, key - getValue(0)) + weighValue(1, secondKey - getValue(1)));
+    slab[offset] = key;
+    slab[offset + 1] = secondKey;
+    index.addRow(index.hashKey(key), row);
   }
 
   protected final long[] getSlab(int row) {

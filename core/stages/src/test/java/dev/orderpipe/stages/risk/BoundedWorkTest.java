@@ -58,15 +58,15 @@ class BoundedWorkTest {
 
   @Test
   void listOfPositionsStartsAgainIfItsCursorHasLeftIt() {
-    applySteps(30, i -> "set_position C S" + i + " 1");
+    applySteps(90, i -> "set_position C S" + i + " 1");
     List<String> entries = new ArrayList<>();
     long cursor = script.readPage("positions_query C", 0, entries);
-    runLines("set_position C S" + (29 - entries.size()) + " 0");
+    runLines("set_position C S" + (89 - entries.size()) + " 0");
     while (cursor != 0) {
       cursor = script.readPage("positions_query C", cursor, entries);
     }
 
-    assertThat(Set.copyOf(entries)).hasSize(29);
+    assertThat(Set.copyOf(entries)).hasSize(89);
     runLines("positions_query 1 cursor=" + Long.MAX_VALUE, "positions_query C cursor=99999");
     runLines("open_orders_query C cursor=-7", "positions_query UNKNOWN | unknown_account");
   }
@@ -102,11 +102,13 @@ class BoundedWorkTest {
   @Test
   void duplicateWindowsReuseTheRowsOfEndedOnes() {
     runLines("order_limit firm duplicates=1");
-    for (int second = 1; second <= 5; second++) {
-      int firstId = 1000 * second;
-      runLines("time " + 1_000_000 * second);
-      applySteps(500, i -> "order 1 A" + (firstId + i) + " buy " + (firstId + i) + " IBM 0.0001");
-      runLines("order 1 B" + second + " buy " + firstId + " IBM 0.0001 | duplicate_order");
+    for (int tenth = 1; tenth <= 100; tenth++) {
+      int firstId = 100 * tenth;
+      runLines("time " + 100_000 * tenth);
+      applySteps(50, i -> "order 1 A" + (firstId + i) + " buy " + (firstId + i) + " IBM 0.0001");
+      runLines("order 1 B" + tenth + " buy " + firstId + " IBM 0.0001 | duplicate_order");
+      runLines(
+          "order 1 C" + tenth + " buy 1 MSFT 1 | " + (tenth % 10 == 1 ? "ok" : "duplicate_order"));
     }
 
     assertThat(getMetric("risk_duplicate_windows")).isBetween(500L, 1000L);

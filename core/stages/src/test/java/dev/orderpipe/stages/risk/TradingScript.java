@@ -3,6 +3,7 @@ package dev.orderpipe.stages.risk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.AccountIds;
+import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Prices;
 import dev.orderpipe.protocol.Quantities;
@@ -10,6 +11,7 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.AccountStateDecoder;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.OrderStateDecoder;
+import dev.orderpipe.protocol.record.PageEntries;
 import dev.orderpipe.protocol.record.PositionStateDecoder;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.stages.LoggedRecord;
@@ -86,18 +88,15 @@ final class TradingScript implements AutoCloseable {
   long readPage(String query, long cursor, List<String> entries) {
     assertThat(runStep(query + " cursor=" + cursor)).isEqualTo("ok");
     BatchReader page = chain.getRiskOutput();
-    int offset = page.getBodyOffset() + Long.BYTES;
-    while (offset < page.getBodyOffset() + page.getBodyLength()) {
+    for (Buffer entry :
+        PageEntries.unpackEntries(page.getBuffer(), page.getBodyOffset(), page.getBodyLength())) {
       if (page.getRecordType() == RecordType.ORDER_PAGE) {
-        OrderStateDecoder order = wrapOrder(offset);
+        OrderStateDecoder order = wrapOrder(entry, 0);
         entries.add(order.symbol() + " " + formatOrder(order));
-        offset = order.limit();
       } else {
         PositionStateDecoder position =
-            new PositionStateDecoder()
-                .wrap(page.getBuffer(), offset, PositionStateDecoder.BLOCK_LENGTH, VERSION);
+            new PositionStateDecoder().wrap(entry, 0, PositionStateDecoder.BLOCK_LENGTH, VERSION);
         entries.add(position.symbol() + " " + formatPosition(position));
-        offset = position.limit();
       }
     }
     return page.getBuffer().getLong(page.getBodyOffset());
@@ -131,23 +130,24 @@ final class TradingScript implements AutoCloseable {
 
   private String describeOrder(String query) {
     String reason = runStep(query);
+    BatchReader output = chain.getRiskOutput();
     return reason.equals("ok")
-        ? formatOrder(wrapOrder(chain.getRiskOutput().getBodyOffset()))
+        ? formatOrder(wrapOrder(output.getBuffer(), output.getBodyOffset()))
         : reason;
   }
 
-  private OrderStateDecoder wrapOrder(int offset) {
-    return new OrderStateDecoder()
-        .wrap(chain.getRiskOutput().getBuffer(), offset, OrderStateDecoder.BLOCK_LENGTH, VERSION);
+  private static OrderStateDecoder wrapOrder(Buffer buffer, int offset) {
+    return new OrderStateDecoder().wrap(buffer, offset, OrderStateDecoder.BLOCK_LENGTH, VERSION);
   }
 
   private static String formatOrder(OrderStateDecoder order) {
-    return "%s open=%s filled=%s value=%s"
+    return "%s open=%s filled=%s value=%s%s"
         .formatted(
             OrderStatus.fromCode(order.status()),
             Quantities.format(order.openQuantity()),
             Quantities.format(order.filledQuantity()),
-            Prices.toDecimal(order.filledValue()).stripTrailingZeros().toPlainString());
+            Prices.toDecimal(order.filledValue()).stripTrailingZeros().toPlainString(),
+            order.isNamedByReplace() != 0 ? " by_replace" : "");
   }
 
   private static String formatPosition(PositionStateDecoder position) {

@@ -12,7 +12,7 @@ import dev.orderpipe.protocol.record.CancelDecisions;
 import dev.orderpipe.protocol.record.OpenOrdersQueryDecoder;
 import dev.orderpipe.protocol.record.OrderPageDecoder;
 import dev.orderpipe.protocol.record.OrderStateDecoder;
-import dev.orderpipe.protocol.record.PositionPageDecoder;
+import dev.orderpipe.protocol.record.PageEntries;
 import dev.orderpipe.protocol.record.PositionStateDecoder;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RequestFields;
@@ -182,11 +182,9 @@ public final class QueryChecker {
   private List<String> formatOrders(Buffer page, ModelAccount account) {
     List<String> entries = new ArrayList<>();
     OrderStateDecoder state = new OrderStateDecoder();
-    for (int offset = OrderPageDecoder.BLOCK_LENGTH;
-        offset < page.capacity();
-        offset = state.limit()) {
+    for (Buffer entry : PageEntries.unpackEntries(page, 0, page.capacity())) {
       entries.add(
-          formatOrder(state.wrap(page, offset, OrderStateDecoder.BLOCK_LENGTH, VERSION), account));
+          formatOrder(state.wrap(entry, 0, OrderStateDecoder.BLOCK_LENGTH, VERSION), account));
     }
     return entries;
   }
@@ -219,10 +217,8 @@ public final class QueryChecker {
   private static List<String> formatPositions(Buffer page) {
     List<String> entries = new ArrayList<>();
     PositionStateDecoder state = new PositionStateDecoder();
-    for (int offset = PositionPageDecoder.BLOCK_LENGTH;
-        offset < page.capacity();
-        offset = state.limit()) {
-      state.wrap(page, offset, PositionStateDecoder.BLOCK_LENGTH, VERSION);
+    for (Buffer entry : PageEntries.unpackEntries(page, 0, page.capacity())) {
+      state.wrap(entry, 0, PositionStateDecoder.BLOCK_LENGTH, VERSION);
       entries.add(
           new ModelPosition.State(
                   (state.isShort() != 0 ? "short " : "long ") + state.symbol(),

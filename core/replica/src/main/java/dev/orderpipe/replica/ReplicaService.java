@@ -255,7 +255,9 @@ public final class ReplicaService implements NodeService {
 
   @Override
   public long getDeferralEndNs(long proposedNs) {
-    return state == ReplicaState.LIVE ? proposedNs : 0;
+    boolean canDefer =
+        state == ReplicaState.LIVE && running != null && !running.hasPendingReplies();
+    return canDefer ? proposedNs : 0;
   }
 
   @Override

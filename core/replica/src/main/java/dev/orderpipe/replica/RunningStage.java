@@ -6,6 +6,7 @@ import dev.orderpipe.io.Worker;
 import dev.orderpipe.multicast.LinkReceiver;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.control.ReplicaState;
 import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
@@ -147,6 +148,11 @@ final class RunningStage implements Agent, MessageHandler {
   /** In an outage, the peers' files may be unverified too, or their replacement waits for this. */
   private boolean mayScrub() {
     return catchUp.isCaughtUp() || !view.isAvailable();
+  }
+
+  /** Returns whether replies wait for a message from another reply replica, or for its timeout. */
+  boolean hasPendingReplies() {
+    return self.role() == Role.REPLY && output.getNextDeadlineNs() != Long.MAX_VALUE;
   }
 
   boolean hasVerifiedFiles() {

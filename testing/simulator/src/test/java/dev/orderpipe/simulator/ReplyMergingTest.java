@@ -10,6 +10,7 @@ import dev.orderpipe.simulator.cluster.ProgressChecker;
 import dev.orderpipe.simulator.cluster.SimulatedCluster;
 import dev.orderpipe.simulator.cluster.SimulatedNode;
 import dev.orderpipe.simulator.fault.FaultSchedules;
+import dev.orderpipe.workload.latency.LatencyReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** 40 gateways, in rounds of 10 ms with about 20 sessions each. Every answer is checked. */
+/** 40 gateways, in rounds of 6 ms with about 10 sessions each. Every answer is checked. */
 class ReplyMergingTest {
   private record ManyGatewaysScenario(Consumer<SimulatedCluster> schedule) implements Scenario {
     @Override
@@ -96,6 +97,33 @@ class ReplyMergingTest {
           replica.getProcess().resume();
           replica.startIfDown();
         });
+  }
+
+  /** A reply replica on a small machine must wake up for its peers' digests. */
+  @Test
+  void mergedRepliesDoNotWaitForTheNextRound() throws IOException {
+    Scenario withoutFaults = new ManyGatewaysScenario(_ -> {});
+    AtomicLong medianMicros = new AtomicLong();
+    new SeedRun(1)
+        .execute(
+            new Scenario() {
+              @Override
+              public SimulatedCluster createCluster(Simulation simulation) throws IOException {
+                return withoutFaults.createCluster(simulation);
+              }
+
+              @Override
+              public void injectFaults(SimulatedCluster cluster) {
+                withoutFaults.injectFaults(cluster);
+              }
+
+              @Override
+              public void checkLatency(LatencyReport latency) {
+                medianMicros.set(latency.decidedLatency().p50Micros());
+              }
+            });
+
+    assertThat(medianMicros.get()).isBetween(1L, 7500L);
   }
 
   @ParameterizedTest

@@ -45,6 +45,10 @@ public final class FeedEvent {
   int orderDay;
   int legacyDayNumber;
   int legacyOrderDayNumber;
+
+  /** Whether the request was undated, so that {@link #legacyDayNumber} is its library's guess. */
+  boolean isLegacyDayAssumed;
+
   String operator = "";
   String cause = "";
   String setting = "";
@@ -248,7 +252,9 @@ public final class FeedEvent {
   /** Returns the order day with which a venue event names this order or replace. */
   public int getDayForVenueEvents() {
     // The cluster takes an epoch day of 1970 for the day number of an earlier release.
-    return legacyDayNumber == 0 ? tradingDay : TradingDays.fromEpochDay(legacyDayNumber);
+    return legacyDayNumber == 0 || isLegacyDayAssumed
+        ? tradingDay
+        : TradingDays.fromEpochDay(legacyDayNumber);
   }
 
   /** Like {@link #getLegacyDayNumber}, for the order day that a fill named. */

@@ -92,6 +92,7 @@ final class LegacyEvents {
 
   private static void putRequest(LegacyRequestReader request, FeedEvent event) {
     event.legacyDayNumber = request.getTradingDay();
+    event.isLegacyDayAssumed = request.isUndated();
     event.account = request.getAccount();
     event.id = request.getId();
     event.client = request.getClient();

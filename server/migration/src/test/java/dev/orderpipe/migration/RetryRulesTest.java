@@ -100,6 +100,19 @@ class RetryRulesTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"6, ok", "5, late_fill"})
+  void aFillNamesAnOldOrderByItsDayNumber(int dayNumber, String expected) throws IOException {
+    RequestEncoder fill =
+        new RequestEncoder().encodeFill(ACCOUNT, TextField.of("fill"), TextField.of("daily"), 1, 1);
+
+    assertThat(
+            pipeline
+                .submitRequest(fill.setEpochDay(EPOCH_DAY).setOrderEpochDay(dayNumber))
+                .reason())
+        .hasToString(expected);
+  }
+
+  @ParameterizedTest
   @CsvSource({"6, 0, ok", "6, 1, ok", "65535, 1, ok", "5, 0, unknown_order", "1, 1, unknown_order"})
   void cancelsByAnOldOrderIdOnlyTheOrderOfItsDay(int dayNumber, int dateOffset, String expected)
       throws IOException {

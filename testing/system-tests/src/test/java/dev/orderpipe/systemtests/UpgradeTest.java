@@ -114,6 +114,9 @@ class UpgradeTest {
         .hasSize(2);
     expectRecordedRows(_ -> true);
     assertAuditHasAllDecisions();
+    if (!release.startsWith("4346c72")) {
+      assertRouterFillsOldOrders();
+    }
   }
 
   @Test
@@ -294,6 +297,20 @@ class UpgradeTest {
     fixture.runCommand("up", "--no-restart").assertExitCode(0);
     assertFirstRulesEnded(1);
     assertAuditStartsWith("backup-audit.csv");
+  }
+
+  /** The demo exchange fills every buy. The first release's orders are not in the feed. */
+  private void assertRouterFillsOldOrders() throws Exception {
+    long sequence = fixture.readJson("account", "21", "--json").get("sequence").asLong();
+    Path routerDirectory = directory.resolve("router");
+    try (RouterProcess router =
+        new RouterProcess(fixture.openCluster().directory().path(), routerDirectory, 2, 0)) {
+      assertThat(router.awaitRouted(sequence))
+          .hasSizeGreaterThan(50)
+          .contains("filled account=21 id=FIX-1");
+    }
+    assertThat(Files.readString(routerDirectory.resolve("errors"))).doesNotContain("reconcile");
+    assertThat(fixture.readJson("account", "21", "--json").get("open_orders").asLong()).isZero();
   }
 
   private void assertFirstRulesEnded(int account) throws Exception {

@@ -29,7 +29,7 @@ public final class NextVersionMachine implements StateMachine {
   public static final Reason NEW_REASON = Reason.OVERFLOW;
 
   private static final int OLD_DECISION_TYPE = DecisionEncoder.TEMPLATE_ID;
-  private static final int NEW_DECISION_TYPE = 120;
+  private static final int NEW_DECISION_TYPE = 250;
   private static final int REASON_MASK = 0x3f;
   private static final long HASH_DIFFERENCE = 0x5eed;
   private static final String FILE_PREFIX = "version-2/";

@@ -61,7 +61,7 @@ final class FillTotalsModel {
   private final Map<Long, Totals> totalsBySequence = new HashMap<>();
   private final Map<Name, ClosedOrder> closedOrders = new HashMap<>();
 
-  /** A fill preceded their order or did not match it, so their totals are not specified. */
+  /** A fill preceded their order, or did not match it, so their totals are not specified. */
   private final Set<Name> namesWithUnmatchedFills = new HashSet<>();
 
   /** Takes an accepted request before the model applies it, and the order that it names. */

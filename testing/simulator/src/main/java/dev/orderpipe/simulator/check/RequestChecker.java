@@ -120,7 +120,8 @@ public final class RequestChecker {
     if (type.hasRequestId() && reader.wrap(record).isValid()) {
       LoggedRequest request = LoggedRequest.copyOf(sequence, reader);
       TradingChecker.Origin origin =
-          new TradingChecker.Origin(record.getSessionId(), record.getTimestampMicros());
+          new TradingChecker.Origin(
+              record.getSessionId(), record.getTimestampMicros(), record.getFormatVersion());
       return reply -> checkRequest(request, origin, reply);
     } else if (type == RecordType.END_OF_DAY
         && record.getBodyLength() >= EndOfDayDecoder.BLOCK_LENGTH) {

@@ -1,9 +1,12 @@
 package dev.orderpipe.simulator.check;
 
+import dev.orderpipe.nextbuild.NextBuild;
+import dev.orderpipe.nextbuild.NextVersionMachine;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Prices;
 import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.workload.RequestValues;
@@ -30,7 +33,15 @@ import org.slf4j.LoggerFactory;
  */
 public final class TradingChecker {
   /** What the log adds to a request. */
-  record Origin(int sessionId, long timeMicros) {}
+  record Origin(int sessionId, long timeMicros, int formatVersion) {
+    /** Applies the one rule that the build of the upgrade tests changes. */
+    Reason convertReason(Reason reason) {
+      boolean hasNewRule = formatVersion == NextBuild.VERSION && !Sessions.isGateway(sessionId);
+      return hasNewRule && reason == NextVersionMachine.OLD_REASON
+          ? NextVersionMachine.NEW_REASON
+          : reason;
+    }
+  }
 
   /** One name of an open order. {@code order} is valid until the next decision. */
   public record OrderName(String id, int epochDay, ModelOrder order) {}
@@ -127,7 +138,7 @@ public final class TradingChecker {
             ? model.applyRequest(values, account, tableState)
             : tableState;
     LOG.debug("{} got {}", request, reason);
-    if (reason != expected) {
+    if (reason != origin.convertReason(expected)) {
       throw new CheckFailure(
           TradingChecker.class,
           "%s got %s, expected %s. The %s account was %s, and the model now has %s and %s"

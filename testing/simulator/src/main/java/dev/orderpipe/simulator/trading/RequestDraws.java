@@ -45,6 +45,7 @@ public final class RequestDraws {
 
   private record Choice(double weight, Function<Partition, Request> draw) {}
 
+  private static final int MAX_PLAIN_REQUEST_COUNT = 3000;
   private static final List<String> NAMED_ACCOUNTS =
       List.of("ACME:1", "ACME:2", "ACME:X:3", "B.2:A", "5DB-10042-1", "ZZZZZZZZZZ:Z");
 
@@ -57,6 +58,11 @@ public final class RequestDraws {
   private final List<String> symbols;
   private final double errorShare;
   private final double undatedShare;
+  private final double cashShare;
+
+  /** So many requests precede the first control, price or replace, for a stage's shortcuts. */
+  private final int plainRequestCount;
+
   private double totalWeight;
   private long account;
 
@@ -70,6 +76,8 @@ public final class RequestDraws {
     symbols =
         CommandDraws.SYMBOLS.subList(
             random.nextInt(CommandDraws.SYMBOLS.size() - 1), CommandDraws.SYMBOLS.size());
+    plainRequestCount = random.nextInt(4) == 0 ? random.nextInt(MAX_PLAIN_REQUEST_COUNT) : 0;
+    cashShare = plainRequestCount == 0 ? 0.75 : random.nextInt(2) * 0.5;
     errorShare = random.nextDouble(0.15);
     undatedShare = random.nextBoolean() ? 0 : random.nextDouble();
     choices.add(new Choice(totalWeight = 30, this::drawOrder));
@@ -92,12 +100,27 @@ public final class RequestDraws {
     if (!model.exists(model.getAccount(account)) && random.nextInt(3) == 0) {
       return drawOpening(partition);
     }
+    while (true) {
+      Request drawn = drawChoice().draw.apply(partition);
+      if (attempts.size() >= plainRequestCount || isPlain(drawn.getType())) {
+        return drawn;
+      }
+    }
+  }
+
+  private static boolean isPlain(RecordType type) {
+    return type.getSender() == RecordType.Sender.CLIENT
+        && type != RecordType.REFERENCE_PRICE
+        && type != RecordType.REPLACE;
+  }
+
+  private Choice drawChoice() {
     double rest = random.nextDouble(totalWeight);
     int index = 0;
     for (; index < choices.size() - 1 && rest >= choices.get(index).weight; index++) {
       rest -= choices.get(index).weight;
     }
-    return choices.get(index).draw.apply(partition);
+    return choices.get(index);
   }
 
   private void addRequestChoices() {
@@ -229,7 +252,8 @@ public final class RequestDraws {
 
   private Request drawOpening(Partition partition) {
     RequestValues opening = createValues(RecordType.OPEN_ACCOUNT, partition);
-    opening.variant = (random.nextInt(4) == 0 ? AccountType.CREDIT : AccountType.CASH).value();
+    opening.variant =
+        (random.nextDouble() < cashShare ? AccountType.CASH : AccountType.CREDIT).value();
     return sendNew(opening, null);
   }
 

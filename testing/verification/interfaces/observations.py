@@ -41,7 +41,8 @@ class Submission(NamedTuple):
 class Query(NamedTuple):
     """`subject` is account, order, decision or controls. Only the last has a `partition`.
 
-    The report of a repeated acceptance describes no order that follows its `max_sequence`.
+    The report of a repeated acceptance describes no order that follows its `max_sequence`. That of
+    a possible duplicate describes the order of the kept date before `day`.
     """
 
     subject: str
@@ -50,6 +51,7 @@ class Query(NamedTuple):
     day: int = 0
     partition: int = 0
     max_sequence: int = 0
+    is_previous_date: bool = False
 
 
 class Reading(NamedTuple):

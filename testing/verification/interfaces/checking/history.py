@@ -46,6 +46,10 @@ def check_commands(record: Record, timeline: Timeline) -> Iterator[str]:
         explained_sequences |= sequences
         if not record.is_restored(start) and not (sequences and timeline.is_during(start, change)):
             yield f"schedule: partition {timeline.partition} has no expiry and start in {change}"
+    if record.restored_sequences:
+        # The restore starts a timeline, and the reconciliation then admits orders.
+        steps = zip(rows, ("timeline_started", "admission_changed"))
+        explained_sequences |= {row["sequence"] for row, kind in steps if row["type"] == kind}
     for row in rows:
         if row["sequence"] not in explained_sequences:
             yield f"operator command: no running command was meant to cause {row}"

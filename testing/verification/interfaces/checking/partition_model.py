@@ -194,9 +194,12 @@ class PartitionModel:
         may_be_open = self._sequence > self._opening_sequences.get(day, self._sequence)
         return not may_be_open or row["reason"] == "day_not_started"
 
+    def find_previous_date(self, day: int) -> int | None:
+        return max((other for other in self._kept_dates if other < day), default=None)
+
     def _repeats_previous_date(self, request: Request) -> bool:
-        days = [day for day in self._kept_dates if day < request.trading_day]
-        original = days and self.originals.get(get_key(request)._replace(day=max(days)))
+        day = self.find_previous_date(request.trading_day)
+        original = day and self.originals.get(get_key(request)._replace(day=day))
         return bool(original and has_equal_values(original.request, request))
 
     def _lacks_order_day(self, fill: Request) -> bool:

@@ -32,6 +32,8 @@ def describe_account(model: PartitionModel, number: int) -> Fields:
         "filled_exposure": format_money(account.filled_exposure),
         "open_orders": len(account.open_orders),
         "partition": model.partition,
+        "account_type": "credit",
+        "account_status": "active",
     }
 
 
@@ -64,6 +66,8 @@ def describe_order(model: PartitionModel, order: Original) -> Fields:
         **answer._asdict(),
         "status": {status, "closed"} if may_be_closed else status,
         "open_quantity": open_quantity,
+        "order_type": "limit",
+        "time_in_force": "day",
         "filled_quantity": order.filled_quantity,
         "filled_value": format_money(order.filled_value),
     }
@@ -75,6 +79,11 @@ def list_answers(model: PartitionModel, query: Query) -> list[Fields]:
         return [{"controls": model.controls.list_controls()}]
     if query.subject == "account":
         return [describe_account(model, query.account)]
+    if query.is_previous_date:
+        day = model.find_previous_date(query.day)
+        if day is None:
+            return [EXPIRED]
+        query = query._replace(day=day)
     if query.subject == "order" and (order := find_open_order(model, query)):
         return [describe_order(model, order)]
     key = Key(query.day, query.account, query.id)
@@ -97,10 +106,14 @@ def list_answers(model: PartitionModel, query: Query) -> list[Fields]:
 
 
 def bound_answer(answer: Fields, query: Query) -> Fields:
-    """A repeated acceptance proves that its order was accepted, and precedes it."""
+    """A repeated acceptance proves that its order was accepted, and precedes it.
+
+    Without the order's date, it cannot tell a closed undated order from one of a dropped date.
+    """
     is_later = answer.get("sequence", math.inf) > query.max_sequence
     is_other = is_later or answer.get("status") == "rejected"
-    return EXPIRED if query.max_sequence and is_other else answer
+    is_unproved = query.day == answer.get("trading_day") == 0 and not answer.get("open_quantity")
+    return EXPIRED if query.max_sequence and (is_other or is_unproved) else answer
 
 
 def find_wrong_fields(fields: Fields, expected_fields: Fields) -> Iterator[str]:

@@ -68,13 +68,17 @@ class FixClient(Client):
                 day, sequence = state["trading_day"], answer.sequence
             elif is_accepted and state.get("status") == "cancelled":
                 del state["status"]  # An expiry can have followed the cancel.
-        elif answer.reason in ("id_in_use", "possible_duplicate"):
+        elif answer.reason == "id_in_use":
             day = 0
-        elif answer.reason == "id_conflict" or (is_accepted and answer.duplicate):
+        elif answer.reason in ("id_conflict", "possible_duplicate") or (
+            is_accepted and answer.duplicate
+        ):
             day = request.trading_day
         else:
             return
         query = Query("order", request.account, request.order_id or request.id, day)
+        if request.type == "order" and answer.reason == "possible_duplicate":
+            query = query._replace(is_previous_date=True)
         if is_accepted and answer.duplicate:
             query = query._replace(max_sequence=answer.sequence or 0)
         if not state or (

@@ -18,7 +18,6 @@ import dev.orderpipe.replica.snapshot.TransferSource;
 import dev.orderpipe.replica.stage.InsufficientMemoryException;
 import java.io.IOException;
 import java.util.Comparator;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +44,6 @@ final class Recovery implements Agent {
   private final Clock clock;
   private final LinkReceiver link;
   private final ClusterView view;
-  private final LocalCheckpoint localCheckpoint;
   private final RecoverySources sources;
   private final SnapshotLoader loader;
   private final SnapshotTransfer transfer;
@@ -90,11 +88,12 @@ final class Recovery implements Agent {
     Worker loadWorker =
         context.environment().createWorker("loader", Environment.Priority.LATENCY_CRITICAL);
     loader = new SnapshotLoader(context.snapshots(), worker, loadWorker, preloader, metrics);
-    Optional<CheckpointId> newest =
-        context.snapshots().listCheckpoints().stream()
-            .max(Comparator.comparingLong(CheckpointId::index));
-    newest.ifPresent(loader::preloadSnapshot);
-    localCheckpoint = new LocalCheckpoint(newest.orElse(null), view, link);
+    // The newest may not be stable, and preloaded rows serve only the same or a later checkpoint.
+    context.snapshots().listCheckpoints().stream()
+        .sorted(Comparator.comparingLong(CheckpointId::index).reversed())
+        .limit(2)
+        .reduce((_, older) -> older)
+        .ifPresent(loader::preloadSnapshot);
     transfer =
         new SnapshotTransfer(
             context.snapshots(),
@@ -108,11 +107,6 @@ final class Recovery implements Agent {
   /** Is called only while the replica has no state. */
   @Override
   public int doWork(long nowNs) {
-    CheckpointId local = localCheckpoint.takeIfUseful(nowNs);
-    if (local != null) {
-      startAttempt(local);
-      return 1;
-    }
     if (view.getEpoch() == 0 || nowNs < getAttemptTimeNs()) {
       return transfer.doWork(nowNs);
     }
@@ -140,7 +134,7 @@ final class Recovery implements Agent {
     if (transfer.isRunning()) {
       return transfer.getNextDeadlineNs();
     }
-    return view.getEpoch() == 0 ? localCheckpoint.getDeadlineNs() : getAttemptTimeNs();
+    return view.getEpoch() == 0 ? NO_DEADLINE : getAttemptTimeNs();
   }
 
   /**
@@ -149,7 +143,7 @@ final class Recovery implements Agent {
    */
   @Nullable LoadedStage takeResult() {
     LoadedStage loaded = result;
-    if (loaded == null || view.getEpoch() == 0) {
+    if (loaded == null) {
       return null;
     }
     result = null;

@@ -86,19 +86,20 @@ final class CheckpointSelectionTest {
   }
 
   @Test
-  void loadBeforeAnyAnnouncementIsUsedOnceASequencerNamesItsCheckpoint() {
-    SummingMachine preloaded = restartOrderReplicaWithoutSequencer();
-
-    assertThat(order.machine).isSameAs(preloaded);
-  }
-
-  @Test
-  void loadBeforeAnyAnnouncementIsDiscardedUnlessItsCheckpointIsStable() {
+  void coldStartBesideAPendingCheckpointReadsOnlyTheStableOne() {
+    pipeline.sequencer.setAvailable(false);
     pipeline.sequencer.appendCheckpoint();
     pipeline.sendBatches(50);
-    SummingMachine preloaded = restartOrderReplicaWithoutSequencer();
+    risk.crash();
+    pipeline.sequencer.getProcess().pause();
+    pipeline.simulation.runFor(Duration.ofSeconds(1));
+    risk.start();
+    pipeline.simulation.runFor(Duration.ofSeconds(1));
+    pipeline.sequencer.getProcess().resume();
 
-    assertThat(order.machine).isNotSameAs(preloaded);
+    pipeline.assertConverges();
+    assertThat(risk.loadedIndexes).containsExactly(localIndex);
+    assertThat(risk.readSnapshots).hasSize(2).containsOnly(risk.readSnapshots.getFirst());
   }
 
   @Test
@@ -142,23 +143,5 @@ final class CheckpointSelectionTest {
     assertThat(order.loadedIndexes).containsExactly(index);
     assertThat(pipeline.getReport(order).state()).isEqualTo(ReplicaState.CATCHING_UP);
     return index;
-  }
-
-  /** Returns the state machine that the replica loaded while the sequencer was silent. */
-  private SummingMachine restartOrderReplicaWithoutSequencer() {
-    SummingMachine previous = order.machine;
-    order.crash();
-    pipeline.sequencer.getProcess().pause();
-    pipeline.simulation.runFor(Duration.ofSeconds(1));
-    order.start();
-    pipeline.simulation.runFor(Duration.ofSeconds(1));
-    SummingMachine preloaded = order.machine;
-    assertThat(preloaded).isNotSameAs(previous);
-    assertThat(order.loadedIndexes).isEmpty();
-
-    pipeline.sequencer.getProcess().resume();
-    pipeline.assertConverges();
-    assertThat(order.loadedIndexes).containsExactly(localIndex);
-    return preloaded;
   }
 }

@@ -38,6 +38,9 @@ final class TestReplica implements ApplyObserver {
   /** The indexes of the checkpoints that the current process has loaded. */
   final List<Long> loadedIndexes = new ArrayList<>();
 
+  /** The files of each preload and load of the current process. */
+  final List<List<StoredFile>> readSnapshots = new ArrayList<>();
+
   /** The newest stage digest that this slot computed at each sequence number. */
   final Map<Long, Long> stageDigests = new HashMap<>();
 
@@ -60,6 +63,7 @@ final class TestReplica implements ApplyObserver {
     SimulatedEndpoint node = partition.createNode(simulation, id);
     process = node.process();
     loadedIndexes.clear();
+    readSnapshots.clear();
     try {
       SnapshotStore snapshots = new SnapshotStore(device);
       ReplicaSettings settings =
@@ -73,7 +77,12 @@ final class TestReplica implements ApplyObserver {
       ReplicaContext context =
           new ReplicaContext(id, settings, process, node.transport(), snapshots, this);
       service =
-          new ReplicaService(context, _ -> files -> loadStage(snapshots.getFileStore(), files));
+          new ReplicaService(
+              context,
+              localFiles -> {
+                readSnapshots.add(localFiles);
+                return files -> loadStage(snapshots.getFileStore(), files);
+              });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -81,6 +90,7 @@ final class TestReplica implements ApplyObserver {
   }
 
   private Stage loadStage(FileStore store, List<StoredFile> files) throws IOException {
+    readSnapshots.add(files);
     if (id.role() == Role.RISK) {
       // The real risk stage reads all its files.
       for (StoredFile file : files) {

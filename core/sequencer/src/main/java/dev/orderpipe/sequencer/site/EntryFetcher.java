@@ -1,6 +1,7 @@
 package dev.orderpipe.sequencer.site;
 
 import dev.orderpipe.feed.exchange.FeedClient;
+import dev.orderpipe.feed.format.BlockCursor;
 import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.feed.message.FetchStatus;
 import dev.orderpipe.io.BulkMessage;
@@ -11,8 +12,9 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.site.Site;
 import dev.orderpipe.protocol.slot.SiteMessage.Status;
 import java.io.IOException;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +28,16 @@ import org.slf4j.LoggerFactory;
  */
 final class EntryFetcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(EntryFetcher.class);
+  private static final int MAX_FETCHES_PER_SEQUENCER = 12;
+  private static final int MAX_FETCHES = 2 * MAX_FETCHES_PER_SEQUENCER;
 
-  /** Leaves some of a sequencer's 16 connections to its peers, even if it serves all ranges. */
-  private static final int MAX_RANGES = 12;
+  /** Complete ranges wait behind a delayed one, while their connections fetch later ones. */
+  private static final int MAX_RANGES = 2 * MAX_FETCHES;
 
-  /** About 2 MB of standard traffic, and at most 17 MB. */
-  private static final int MAX_RANGE_RECORDS = 1 << 16;
+  /** A range's length in records follows from this, and from the records of the last range. */
+  private static final int RANGE_BYTES = 1200 << 10;
 
+  private static final int INITIAL_RECORD_BYTES = 64;
   private static final int TIMEOUT_MS = 1000;
 
   /** A sequencer's feed has an entry a few milliseconds after its commit. */
@@ -44,16 +49,22 @@ final class EntryFetcher implements AutoCloseable {
   private static final long AVOIDANCE_NS = TimeUnit.SECONDS.toNanos(60);
 
   private static final int ALL_SLOTS = (1 << NodeId.GROUP_SIZE) - 1;
+  private static final int NO_SLOT = -1;
+  private static final long NO_RETRY = Long.MAX_VALUE;
 
-  private final ArrayDeque<Range> ranges = new ArrayDeque<>();
-  private final ArrayDeque<Range> freeRanges = new ArrayDeque<>();
+  private final List<Range> ranges = new ArrayList<>();
+  private final List<Range> freeRanges = new ArrayList<>();
+  private final List<Fetch> fetches = new ArrayList<>();
+  private final List<Fetch> idleFetches = new ArrayList<>();
   private final long[] avoidedUntilNs = new long[NodeId.GROUP_SIZE];
+  private final int[] fetchCounts = new int[NodeId.GROUP_SIZE];
   private final DecidedEntry entry = new DecidedEntry();
   private final Environment environment;
   private final FeedClient feed;
   private final AtomicLong failureCount;
   private long requestedSequence;
-  private int requestCount;
+  private long recordBytes = INITIAL_RECORD_BYTES;
+  private long nextRetryNs = NO_RETRY;
 
   /** The first entry is the one with {@code lastSequence + 1}. */
   EntryFetcher(Environment environment, FeedClient feed, long lastSequence) {
@@ -63,36 +74,38 @@ final class EntryFetcher implements AutoCloseable {
     failureCount = environment.getMetrics().register("site_fetch_failures_total");
   }
 
-  /** Requests what {@code source} has announced in {@code status}, as far as ranges are free. */
+  /**
+   * Repeats the failed fetches, and requests what {@code source} has announced in {@code status}.
+   */
   void requestEntries(Site source, Status status, long nowNs) {
+    if (nowNs >= nextRetryNs) {
+      retryRanges(source, status.slot(), nowNs);
+    }
     while (requestedSequence < status.lastSequence() && ranges.size() < MAX_RANGES) {
+      int slot = selectSlot(status.slot(), nowNs);
+      if (slot == NO_SLOT || nextRetryNs != NO_RETRY) {
+        return;
+      }
       Range range = freeRanges.isEmpty() ? new Range() : freeRanges.removeLast();
       range.reset(
           requestedSequence + 1,
-          Math.min(status.lastSequence(), requestedSequence + MAX_RANGE_RECORDS));
+          Math.min(status.lastSequence(), requestedSequence + RANGE_BYTES / recordBytes));
       requestedSequence = range.lastSequence;
-      ranges.addLast(range);
-    }
-    for (int count = ranges.size(); count > 0; count--) {
-      Range range = ranges.removeFirst();
-      ranges.addLast(range);
-      if (nowNs >= range.retryNs) {
-        range.startFetch(source, selectSlot(status.slot(), nowNs));
-      }
+      ranges.add(range);
+      startFetch(range, source, slot);
     }
   }
 
   /** Returns the next entry if it has arrived. An entry that spans two ranges comes twice. */
   @Nullable DecidedEntry peekEntry() {
-    for (Range range = ranges.peekFirst();
-        range != null && !range.isRunning;
-        range = ranges.peekFirst()) {
+    while (!ranges.isEmpty() && !ranges.getFirst().isRunning) {
+      Range range = ranges.getFirst();
       if (range.readOffset < range.entries.getLength()) {
         return entry.wrap(range.buffer, range.readOffset);
       } else if (!range.isComplete()) {
         break;
       }
-      freeRanges.addLast(ranges.removeFirst());
+      freeRanges.add(ranges.removeFirst());
     }
     return null;
   }
@@ -109,115 +122,160 @@ final class EntryFetcher implements AutoCloseable {
     return !ranges.isEmpty() && ranges.getFirst().absentSlots == ALL_SLOTS;
   }
 
-  /** Only the first range counts; the others are retried at the next heartbeat at the latest. */
   long getNextDeadlineNs() {
-    return ranges.isEmpty() ? Long.MAX_VALUE : ranges.getFirst().retryNs;
+    return nextRetryNs;
   }
 
   @Override
   public void close() {
-    ranges.forEach(range -> range.worker.close());
-    freeRanges.forEach(range -> range.worker.close());
+    fetches.forEach(fetch -> fetch.worker.close());
   }
 
-  /** Alternates between the followers, because every request waits for the leader's machine. */
-  private int selectSlot(int leaderSlot, long nowNs) {
-    int firstOffset = 1 + (requestCount++ & 1);
-    for (int offset : new int[] {firstOffset, NodeId.GROUP_SIZE - firstOffset, 0}) {
-      int slot = (leaderSlot + offset) % NodeId.GROUP_SIZE;
-      if (nowNs >= avoidedUntilNs[slot]) {
-        return slot;
+  private void retryRanges(Site source, int leaderSlot, long nowNs) {
+    nextRetryNs = NO_RETRY;
+    if (Arrays.stream(avoidedUntilNs).allMatch(untilNs -> untilNs > nowNs)) {
+      Arrays.fill(avoidedUntilNs, 0);
+    }
+    for (Range range : ranges) {
+      if (!range.isRunning && !range.isComplete()) {
+        int slot = selectSlot(leaderSlot, nowNs);
+        if (slot == NO_SLOT) {
+          nextRetryNs = nowNs + UNDECIDED_RETRY_DELAY_NS;
+          return;
+        }
+        startFetch(range, source, slot);
       }
     }
-    Arrays.fill(avoidedUntilNs, 0);
-    return (leaderSlot + firstOffset) % NodeId.GROUP_SIZE;
   }
 
-  /**
-   * While {@code isRunning}, only the worker uses {@code entries}, {@code nextSequence} and {@code
-   * status}.
-   */
-  private final class Range implements Worker.Job {
-    final Worker worker = environment.createWorker("site-fetcher", Environment.Priority.BACKGROUND);
-    final FeedClient client = feed.createCopy();
+  /** Prefers the followers, because every request waits for the leader's machine. */
+  private int selectSlot(int leaderSlot, long nowNs) {
+    int selected = NO_SLOT;
+    int usableCount = 0;
+    for (int offset = 1; offset <= NodeId.GROUP_SIZE && usableCount < 2; offset++) {
+      int slot = (leaderSlot + offset) % NodeId.GROUP_SIZE;
+      if (nowNs >= avoidedUntilNs[slot]) {
+        usableCount++;
+        selected =
+            selected == NO_SLOT || fetchCounts[slot] < fetchCounts[selected] ? slot : selected;
+      }
+    }
+    boolean isFull = fetches.size() - idleFetches.size() == MAX_FETCHES;
+    return selected == NO_SLOT || isFull || fetchCounts[selected] == MAX_FETCHES_PER_SEQUENCER
+        ? NO_SLOT
+        : selected;
+  }
+
+  private void startFetch(Range range, Site source, int slot) {
+    if (idleFetches.isEmpty()) {
+      fetches.add(new Fetch(range));
+      idleFetches.add(fetches.getLast());
+    }
+    Fetch fetch = idleFetches.removeLast();
+    fetch.range = range;
+    fetch.source = source;
+    fetch.slot = slot;
+    fetchCounts[slot]++;
+    range.isRunning = true;
+    fetch.worker.submit(fetch);
+  }
+
+  private void onFetchFailed(int slot, boolean isUndecided) {
+    long nowNs = environment.getClock().getMonotonicNs();
+    long delayNs = UNDECIDED_RETRY_DELAY_NS;
+    if (!isUndecided) {
+      failureCount.incrementAndGet();
+      avoidedUntilNs[slot] = nowNs + AVOIDANCE_NS;
+      delayNs =
+          Arrays.stream(avoidedUntilNs).anyMatch(untilNs -> untilNs <= nowNs)
+              ? 0
+              : OUTAGE_RETRY_DELAY_NS;
+    }
+    nextRetryNs = Math.min(nextRetryNs, nowNs + delayNs);
+  }
+
+  /** While {@code isRunning}, only a worker uses {@code entries} and {@code nextSequence}. */
+  private static final class Range {
     final BulkMessage entries = new BulkMessage();
     final Buffer buffer = new Buffer(0);
-    Site source = Site.NONE;
-    FetchStatus status = FetchStatus.NOT_DECIDED;
+    long firstSequence;
     long nextSequence;
     long lastSequence;
-    long retryNs;
     int readOffset;
-    int slot;
     int absentSlots;
     boolean isRunning;
 
-    void reset(long firstSequence, long newLastSequence) {
-      nextSequence = firstSequence;
+    void reset(long newFirstSequence, long newLastSequence) {
+      firstSequence = newFirstSequence;
+      nextSequence = newFirstSequence;
       lastSequence = newLastSequence;
       entries.clear();
       readOffset = 0;
       absentSlots = 0;
-      retryNs = 0;
     }
 
     boolean isComplete() {
       return nextSequence > lastSequence;
     }
 
-    void startFetch(Site newSource, int newSlot) {
-      source = newSource;
-      slot = newSlot;
-      isRunning = true;
-      retryNs = Long.MAX_VALUE;
-      worker.submit(this);
+    void addEntries(BlockCursor fetched) throws IOException {
+      for (DecidedEntry next = fetched.nextEntry();
+          next != null && !isComplete();
+          next = fetched.nextEntry()) {
+        if (next.getLastSequence() >= nextSequence) {
+          next.appendTo(entries);
+          nextSequence = next.getLastSequence() + 1;
+        }
+      }
+    }
+  }
+
+  /** One thread, which fetches one range at a time. */
+  private final class Fetch implements Worker.Job {
+    final Worker worker = environment.createWorker("site-fetcher", Environment.Priority.BACKGROUND);
+    final FeedClient client = feed.createCopy();
+    Range range;
+    Site source = Site.NONE;
+    FetchStatus status = FetchStatus.NOT_DECIDED;
+    int slot;
+
+    Fetch(Range range) {
+      this.range = range;
+      client.setTimeoutMs(TIMEOUT_MS);
     }
 
     @Override
     public void run() throws IOException {
-      client.setTimeoutMs(TIMEOUT_MS);
       long startSequence;
       do {
-        startSequence = nextSequence;
+        startSequence = range.nextSequence;
         FeedClient.Answer answer =
-            client.fetchRange(source.getSequencerAddress(slot), nextSequence, lastSequence);
+            client.fetchRange(source.getSequencerAddress(slot), startSequence, range.lastSequence);
         status = answer.status();
-        for (DecidedEntry fetched = answer.entries().nextEntry();
-            fetched != null && !isComplete();
-            fetched = answer.entries().nextEntry()) {
-          if (fetched.getLastSequence() >= nextSequence) {
-            fetched.appendTo(entries);
-            nextSequence = fetched.getLastSequence() + 1;
-          }
-        }
-      } while (!isComplete() && nextSequence > startSequence);
+        range.addEntries(answer.entries());
+      } while (!range.isComplete() && range.nextSequence > startSequence);
     }
 
     @Override
     public void complete(@Nullable IOException failure) {
-      isRunning = false;
-      buffer.wrap(entries.getArray());
-      absentSlots =
-          failure == null && status == FetchStatus.ABSENT
-              ? absentSlots | 1 << slot
-              : absentSlots & ~(1 << slot);
-      if (isComplete()) {
-        return;
+      idleFetches.add(this);
+      fetchCounts[slot]--;
+      range.isRunning = false;
+      range.buffer.wrap(range.entries.getArray());
+      boolean isAbsent = failure == null && status == FetchStatus.ABSENT;
+      range.absentSlots = (range.absentSlots & ~(1 << slot)) | (isAbsent ? 1 << slot : 0);
+      if (range.isComplete()) {
+        recordBytes =
+            Math.ceilDiv(range.entries.getLength(), range.nextSequence - range.firstSequence);
+      } else {
+        LOG.debug(
+            "Slot {} has not supplied sequence number {}: {}",
+            slot,
+            range.nextSequence,
+            failure == null ? status : failure);
+        onFetchFailed(
+            slot, /* isUndecided= */ failure == null && status == FetchStatus.NOT_DECIDED);
       }
-      long nowNs = environment.getClock().getMonotonicNs();
-      if (failure == null && status == FetchStatus.NOT_DECIDED) {
-        retryNs = nowNs + UNDECIDED_RETRY_DELAY_NS;
-        return;
-      }
-      LOG.debug(
-          "Cannot fetch sequence number {} from slot {}: {}",
-          nextSequence,
-          slot,
-          failure == null ? status : failure);
-      failureCount.incrementAndGet();
-      avoidedUntilNs[slot] = nowNs + AVOIDANCE_NS;
-      boolean hasAlternative = Arrays.stream(avoidedUntilNs).anyMatch(untilNs -> untilNs <= nowNs);
-      retryNs = hasAlternative ? nowNs : nowNs + OUTAGE_RETRY_DELAY_NS;
     }
   }
 }

@@ -148,3 +148,24 @@ of 1.76 / 5.5 ms with spinning and 2.00 / 4.2 without. A suspension starts at 10
 On a host that withheld 14 cores, neither choice mattered: both refused a quarter of 400,000/s.
 
 The JVM rounds a quota of 3.5 cores up, so on four cores it looked like none. `CpuQuota` reads the control groups.
+
+## Sharing the cores at saturation
+
+The switch is gone. Profiles at saturation showed why promotion had recovered so little: a quarter of the machine was idle, or spinning. The sequencer and the reply
+replica kept spinning, so the kernel saw no idle core, and the order replica, which needs more than a quarter of the machine, had to share its own.
+
+One run each on a Xeon with other work beside it, `run-lan 3 4`, offered 2,000,000/s for 8 s, before the risk stage had a broker's rules:
+
+| When threads starve | Decided per second |
+|---|--:|
+| As before: the pair and the workers may use three cores; 35 minutes later | 1,120,000 |
+| All threads may use all cores, from a wait of 35% | 1,170,000 |
+| The order replica keeps its core, and all others share three, from a wait of 35% | 1,380,000 |
+| The same from 15%, which also stopped the reply replica's spinning | 1,490,000 |
+
+**The last row was wrong as a default.** In a cold cluster at 400,000/s, a promoted worker made the sequencer wait for 15%. It then moved, waited behind the compilers
+on the background core, and so stayed promoted: the p99 was 23 and 21 ms, against 11 for the old layout in between, all disturbed by builds.
+So the sequencer and the reply replica now stay pinned, and only stop spinning. A false promotion then costs a wake-up. Only the risk replica and the workers move.
+
+A promotion of a polling thread doubles from 2 to 32 s while the starvation recurs, because each return to the pair costs 0.2 s at the lower capacity.
+A promoted sequencer also omits the audit record's compression, which took 150 of a saturated machine's 2,650 ns per request, and stores 34 instead of 24 bytes meanwhile.

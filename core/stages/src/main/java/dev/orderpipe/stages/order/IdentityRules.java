@@ -305,9 +305,10 @@ final class IdentityRules {
 
   /** Returns whether it has replaced the output, as does {@link #forwardMigratedOrder}. */
   private boolean answerMigratedRequest(PlannedRecord record) {
-    if (migrated == null) {
-      return false;
-    }
+    return migrated != null && answerMigratedRequest(migrated, record);
+  }
+
+  private boolean answerMigratedRequest(MigratedRequests migrated, PlannedRecord record) {
     long originalSequence = migrated.findOriginalSequence(record.index);
     Reason reason = originalSequence == 0 ? migrated.findReason(record.index) : null;
     if (originalSequence != 0) {

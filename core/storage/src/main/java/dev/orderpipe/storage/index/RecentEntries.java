@@ -84,8 +84,15 @@ final class RecentEntries {
     long bucket = getBucketAddress(keyHigh);
     long secondWord = RawMemory.getLong(bucket + Long.BYTES);
     int slots = Bucket.matchSlots(RawMemory.getLong(bucket), secondWord, keyHigh);
-    long entry = slots == 0 ? ABSENT : searchSlots(keyHigh, keyLow, slots, count);
     int oldestAge = getAge(Bucket.getReference(bucket, Bucket.getOldestSlot(secondWord)));
+    return slots == 0 && oldestAge >= count
+        ? ABSENT
+        : searchBucket(keyHigh, keyLow, slots, oldestAge, count);
+  }
+
+  /** Is apart from {@link #findEntry}, so that the compiler inlines that. */
+  private long searchBucket(long keyHigh, int keyLow, int slots, int oldestAge, int count) {
+    long entry = searchSlots(keyHigh, keyLow, slots, count);
     return oldestAge < count && entry == ABSENT
         ? searchLinks(keyHigh, keyLow, oldestAge, count)
         : entry;

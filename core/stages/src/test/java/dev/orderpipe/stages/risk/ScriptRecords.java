@@ -45,8 +45,8 @@ final class ScriptRecords {
   private final RecordType type;
 
   ScriptRecords(String text) {
-    for (String word : text.strip().split(" +")) {
-      String[] parts = word.split("=");
+    for (String word : text.strip().split(" +", -1)) {
+      String[] parts = word.split("=", -1);
       if (parts.length == 2) {
         options.put(parts[0], parts[1]);
       } else {

@@ -53,7 +53,7 @@ final class TradingScript implements AutoCloseable {
    * batches' timestamp, and {@code day DAY} the current date.
    */
   String runStep(String text) {
-    String[] words = text.split(" +");
+    String[] words = text.split(" +", -1);
     return switch (words[0]) {
       case "time" -> {
         chain.getStage(Role.ORDER).setTimestampMicros(Long.parseLong(words[1]));

@@ -3,6 +3,7 @@ package dev.orderpipe.stages.risk;
 import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
 import dev.orderpipe.stages.table.LongTable;
+import dev.orderpipe.stages.table.TableSet;
 import java.util.Arrays;
 
 /**
@@ -14,13 +15,17 @@ final class OrderOwners {
   private static final int CHUNK_BITS = 14;
   private static final int CHUNK_MASK = (1 << CHUNK_BITS) - 1;
 
+  /** Spares are a quarter of the chunks, up to this number. */
+  private static final int MAX_SPARE_COUNT = 32;
+
   private char[][] chunks = {};
+  private boolean isAllocating;
 
   /** {@code ordinal} is at most one more than the highest one so far. */
   void setOwner(int ordinal, int accountRow) {
     int index = ordinal >>> CHUNK_BITS;
     if (index == chunks.length) {
-      addChunk();
+      chunks = appendChunks(chunks, 1);
     }
     chunks[index][ordinal & CHUNK_MASK] = computeTag(accountRow);
   }
@@ -44,9 +49,30 @@ final class OrderOwners {
     return ABSENT;
   }
 
-  private void addChunk() {
-    chunks = Arrays.copyOf(chunks, chunks.length + 1);
-    chunks[chunks.length - 1] = new char[1 << CHUNK_BITS];
+  /** Allocates the next chunks before a table of {@code rowCount} rows needs them. */
+  void replenishChunks(TableSet tables, int rowCount) {
+    char[][] current = chunks;
+    int spareCount = Math.clamp(current.length / 4, 1, MAX_SPARE_COUNT);
+    if (!isAllocating
+        && rowCount > Math.max(1, 2L * current.length - spareCount) << (CHUNK_BITS - 1)) {
+      isAllocating = true;
+      tables.allocateInBackground(
+          () -> appendChunks(current, spareCount),
+          extended -> {
+            isAllocating = false;
+            if (chunks.length == current.length) {
+              chunks = extended;
+            }
+          });
+    }
+  }
+
+  private static char[][] appendChunks(char[][] chunks, int count) {
+    char[][] extended = Arrays.copyOf(chunks, chunks.length + count);
+    for (int index = chunks.length; index < extended.length; index++) {
+      extended[index] = new char[1 << CHUNK_BITS];
+    }
+    return extended;
   }
 
   private static char computeTag(int accountRow) {

@@ -4,6 +4,7 @@ import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowCursor;
+import dev.orderpipe.stages.table.TableSet;
 
 /**
  * The layout of an order's row, whose key is the secret hash of its account and ID, and a cursor.
@@ -113,6 +114,10 @@ class OrderRows extends RowCursor {
       ordinal = owners.findPreviousCandidate(accountRow, start, ordinal);
     } while (ordinal != ABSENT && !(moveToOrdinal(ordinal) && getAccountRow() == accountRow));
     return ordinal;
+  }
+
+  final void replenishSpareMemory(TableSet tables) {
+    owners.replenishChunks(tables, table.getRowCount());
   }
 
   /** See {@link LongTable#dropLastRow}. */

@@ -293,6 +293,7 @@ public final class RiskStateMachine implements StateMachine {
     if (recordsSinceSpareCheck >= SPARE_CHECK_INTERVAL) {
       recordsSinceSpareCheck = 0;
       tableSet.replenishSpareMemory();
+      state.orders.replenishSpareMemory(tableSet);
     }
     return 0;
   }

@@ -262,7 +262,7 @@ final class KeyIndex extends Slabs {
   }
 
   private static long getTag(int hash) {
-    return ((hash >>> GROUP_BITS) & 0x7f) | 0x80;
+    return ((hash >>> GROUP_BITS) & 0x7fL) | 0x80L;
   }
 
   private static int toGroupOffset(int group) {

@@ -36,6 +36,12 @@ final class SpareSlabs {
     }
   }
 
+  <T> void allocateOther(Worker.Task<T> allocation, java.util.function.Consumer<T> onSuccess) {
+    if (!isClosed) {
+      worker.submit(allocation, onSuccess, _ -> {});
+    }
+  }
+
   void close() {
     isClosed = true;
     worker.close();

@@ -108,6 +108,11 @@ public final class TableSet implements AutoCloseable {
     spareSlabs.replenishSlabs();
   }
 
+  /** Lets the same worker allocate other memory, for which the polling thread might wait 1 ms. */
+  public <T> void allocateInBackground(Worker.Task<T> allocation, Consumer<T> onSuccess) {
+    spareSlabs.allocateOther(allocation, onSuccess);
+  }
+
   /** Counts a checkpoint record, so that a skipped snapshot does not change all later files. */
   public void countCheckpoint() {
     checkpointNumber++;

@@ -57,6 +57,20 @@ class BoundedWorkTest {
   }
 
   @Test
+  void listFindsOrdersOnBothSidesOfManyOthers() {
+    script.chain.decideRecord(LoggedRecord.createOpenOrderLimit(200_000, 0));
+    runLines("order C A buy 1 IBM 1");
+    applySteps(140_000, i -> "order 1 A" + i + " buy 1 IBM 0.0001");
+    runLines("order C B buy 1 MSFT 1");
+    List<String> entries = new ArrayList<>();
+
+    long cursor = script.readPage("open_orders_query C", 0, entries);
+    assertThat(entries).containsExactly("MSFT open open=1 filled=0 value=0");
+    assertThat(script.readPage("open_orders_query C", cursor, entries)).isZero();
+    assertThat(entries).hasSize(2).endsWith("IBM open open=1 filled=0 value=0");
+  }
+
+  @Test
   void listOfPositionsStartsAgainIfItsCursorHasLeftIt() {
     applySteps(90, i -> "set_position C S" + i + " 1");
     List<String> entries = new ArrayList<>();

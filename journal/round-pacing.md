@@ -199,7 +199,8 @@ In a cluster of several machines, a sequencer on such a machine leaves processor
 | Lateness at which a follower connects to the leader | 4 ms | 16 ms |
 | Round interval at the start of a view | 0 | 30 ms |
 | Datagrams read per cycle, also by stage replicas | 64 | 256 |
-| Shortest interval before a round under 2 KiB | 0 | 10 ms |
+| Shortest round interval, also for 16 KiB | 0.2 ms | 1.5 ms per node and core, at most 15 ms |
+| Timers and redundant datagrams [wait for the next round](fixed-costs.md) | No | Yes |
 | Longest round interval | 10 ms | 40 ms |
 | Most [loss probes](failure-detection.md#ejection) per second | 1,600 | 400 |
 | An ejected or lossy leader hands over to a member that is warming up | Yes | No |

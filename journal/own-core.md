@@ -158,14 +158,18 @@ One run each on a Xeon with other work beside it, `run-lan 3 4`, offered 2,000,0
 
 | When threads starve | Decided per second |
 |---|--:|
-| As before: the pair and the workers may use three cores; 35 minutes later | 1,120,000 |
+| As before: the pair and the workers may use three cores; 30 minutes later | 1,120,000 |
 | All threads may use all cores, from a wait of 35% | 1,170,000 |
 | The order replica keeps its core, and all others share three, from a wait of 35% | 1,380,000 |
 | The same from 15%, which also stopped the reply replica's spinning | 1,490,000 |
 
 **The last row was wrong as a default.** In a cold cluster at 400,000/s, a promoted worker made the sequencer wait for 15%. It then moved, waited behind the compilers
 on the background core, and so stayed promoted: the p99 was 23 and 21 ms, against 11 for the old layout in between, all disturbed by builds.
-So the sequencer and the reply replica now stay pinned, and only stop spinning. A false promotion then costs a wake-up. Only the risk replica and the workers move.
 
-A promotion of a polling thread doubles from 2 to 32 s while the starvation recurs, because each return to the pair costs 0.2 s at the lower capacity.
-A promoted sequencer also omits the audit record's compression, which took 150 of a saturated machine's 2,650 ns per request, and stores 34 instead of 24 bytes meanwhile.
+The next version left the sequencer and the reply replica pinned, and only stopped their spinning. That was harmless at 400,000/s, but at 1,210,000/s nearly a core was still idle:
+the workers waited for only 15% each, so they stayed on the background core with the risk replica, and the reply replica went on spinning. No thread's own wait tells a
+saturated machine from a busy compiler.
+
+**The rate does,** and all four nodes see the same one. From 700,000 requests/s on, every thread but the order replica's is promoted, until 2 s after the last such sample of 0.2 s.
+On a machine that saturates below that rate, the risk replica and the workers are still promoted by their waits. A promoted sequencer also omits the audit record's compression,
+which took 150 of a saturated machine's 2,650 ns per request, and stores 34 instead of 24 bytes meanwhile.

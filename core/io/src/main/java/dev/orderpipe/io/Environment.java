@@ -41,6 +41,9 @@ public interface Environment {
   /** Makes the polling thread call its agent soon. Thread-safe, and cheap while it is running. */
   void wakeUp();
 
+  /** Takes the sequence number that this node has reached, whose rate selects its cores. */
+  default void recordSequence(long sequence) {}
+
   /** Returns whether this machine's cores are too busy for optional work. Polling thread only. */
   default boolean isSaturated() {
     return false;

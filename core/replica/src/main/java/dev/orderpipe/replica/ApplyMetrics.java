@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class ApplyMetrics {
   private static final long PUBLICATION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private final Environment environment;
   private final Clock clock;
   private final AtomicLong appliedBatches;
   private final AtomicLong appliedSequence;
@@ -22,6 +23,7 @@ final class ApplyMetrics {
   private long nextPublicationNs;
 
   ApplyMetrics(Environment environment) {
+    this.environment = environment;
     clock = environment.getClock();
     Metrics metrics = environment.getMetrics();
     appliedBatches = metrics.register("replica_applied_batches_total");
@@ -38,6 +40,7 @@ final class ApplyMetrics {
     long lastIndex = history.getLastIndex();
     appliedBatches.addAndGet(lastIndex - startIndex);
     appliedSequence.setRelease(history.getSequence(lastIndex));
+    environment.recordSequence(history.getSequence(lastIndex));
     if (!replayed) {
       long nowMicros = clock.getEpochMicros();
       long cycleMicros =

@@ -235,6 +235,7 @@ public final class SequencerService implements NodeService, LogListener {
     } else {
       heartbeat.markBusy();
     }
+    environment.recordSequence(committed.getLastSequence());
     auditRecord.onEntry(index, getAuditDay());
     if (leader != null && wasDeciding != committed.getSites().isDeciding()) {
       // Neither kind of leader appends after such an entry, so the log has no uncommitted one.

@@ -74,6 +74,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final BooleanSupplier allowsSpinning;
 
   private @Nullable Thread pollingThread;
+  private long sequence;
   private boolean hadWork;
   private volatile boolean isStopRequested;
 
@@ -168,7 +169,7 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
       }
       hadWork = workCount > 0;
       if (ownCore != null) {
-        ownCore.checkWorkers(clock.getMonotonicNs());
+        ownCore.checkWorkers(sequence, clock.getMonotonicNs());
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot poll the sockets", e);
@@ -237,6 +238,11 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
             ? uringWriters.createWriter(linuxPoller.getEventDescriptor(), maxLength, portable)
             : portable;
     return longCycles == null ? writer : new TimedWriter(writer, longCycles, clock);
+  }
+
+  @Override
+  public void recordSequence(long sequence) {
+    this.sequence = sequence;
   }
 
   @Override

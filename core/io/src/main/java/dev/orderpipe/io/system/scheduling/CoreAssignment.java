@@ -8,12 +8,12 @@ import java.util.List;
  * The processors of one node's threads. All nodes of a machine compute the same division.
  *
  * @param polling the one processor of this node's polling thread
- * @param pollingOverflow those of that thread while it starves on {@code polling}; empty if it is
- *     never promoted
+ * @param pollingOverflow those of that thread while it is promoted; empty if it never is
  * @param background those of its other threads
  * @param overflow those of a thread that starves on {@code background}
  * @param isIsolated whether {@code background} excludes the processors of all polling threads
  * @param isExclusive whether no other thread uses {@code polling}
+ * @param hasPairs whether any two polling threads share a processor to free {@code background}
  */
 record CoreAssignment(
     BitSet polling,
@@ -21,7 +21,7 @@ record CoreAssignment(
     BitSet background,
     BitSet overflow,
     boolean isIsolated,
-    boolean isExclusive) {
+    boolean isExclusive, boolean hasPairs) {
   /** The background work of this many nodes fits one core at moderate rates. */
   private static final int NODES_PER_BACKGROUND_CORE = 4;
 
@@ -37,7 +37,7 @@ record CoreAssignment(
           overflow,
           overflow,
           /* isIsolated= */ false,
-          /* isExclusive= */ false);
+          /* isExclusive= */ false, /* hasPairs= */ false);
     }
 
     // Polling threads take the last processors, because some kernels pack other programs' threads
@@ -54,27 +54,21 @@ record CoreAssignment(
     int index = settings.ownCoreIndex();
     int pollingIndex = Math.max(index / 2, index - pairCount);
     // On a saturated machine, the first thread of each pair, which is the busiest, keeps the pair's
-    // processor to itself. The second thread and the workers share the rest with the exclusive
-    // threads, which stay pinned.
+    // processor to itself. All other threads share the rest.
     BitSet pairProcessors =
         createMask(processors.subList(backgroundCount, backgroundCount + pairCount));
     BitSet pollingOverflow = new BitSet();
     boolean isExclusive = index >= 2 * pairCount;
-    BitSet polling = createMask(List.of(processors.get(backgroundCount + pollingIndex)));
-    if (pairCount > 0 && isExclusive) {
-      pollingOverflow.or(polling);
-    } else if (pairCount > 0 && index % 2 == 1) {
+    if (pairCount > 0 && (isExclusive || index % 2 == 1)) {
       pollingOverflow.or(allowed);
       pollingOverflow.andNot(pairProcessors);
     }
     overflow.andNot(pairProcessors);
-    return new CoreAssignment(
-        polling,
-        pollingOverflow,
+    return new CoreAssignment(createMask(List.of(processors.get(backgroundCount + pollingIndex))), pollingOverflow,
         createMask(processors.subList(0, backgroundCount)),
         overflow,
         /* isIsolated= */ true,
-        isExclusive);
+        isExclusive, /* hasPairs= */ pairCount > 0);
   }
 
   private static BitSet createMask(List<Integer> processors) {

@@ -1,6 +1,5 @@
 package dev.orderpipe.io.system.scheduling;
 
-import static dev.orderpipe.io.system.scheduling.StarvationGuard.PROMOTION_NS;
 import static dev.orderpipe.io.system.scheduling.ThreadAffinity.CURRENT_THREAD;
 
 import dev.orderpipe.io.Environment.Priority;
@@ -16,21 +15,16 @@ import org.jspecify.annotations.Nullable;
  * polling thread spins only on an exclusive core. Otherwise it blocks between cycles, and a spinner
  * in the idle class keeps the core from halting.
  *
- * <p>A thread that starves in this layout is promoted: it does not spin, and uses other cores
- * unless its own is exclusive. So the threads of a saturated machine share its cores. See
- * journal/own-core.md.
+ * <p>A thread that starves in this layout is promoted: it may use other cores, and does not spin. At a high rate, a machine with pairs promotes all threads but the first of each pair. See journal/own-core.md.
  */
 public final class OwnCore implements AutoCloseable {
   /** Below the workers, but high enough to release the JVM's locks soon. */
   private static final int COMPILER_NICE_VALUE = 5;
 
   // The share of time for which a thread may wait for a core before it is promoted.
-  private static final double MAX_EXCLUSIVE_WAIT_SHARE = 0.15;
   private static final double MAX_ISOLATED_WAIT_SHARE = 0.35;
   private static final double MAX_IDLE_CLASS_WAIT_SHARE = 0.8;
 
-  /** Each return to an overloaded core delays requests for a sample interval of the guard. */
-  private static final long MAX_POLLING_PROMOTION_NS = 16 * PROMOTION_NS;
 
   /** The workers that started before the claim, by thread ID. */
   private final Map<Integer, Priority> workerPriorities = new ConcurrentHashMap<>();
@@ -39,6 +33,7 @@ public final class OwnCore implements AutoCloseable {
   private final BooleanSupplier allowsSpinning;
   private final CoreAssignment cores;
   private final boolean usesIdleClass;
+  private final RateMonitor rateMonitor = new RateMonitor();
   private final StarvationGuard guard;
   private @Nullable CoreSpinner spinner;
   private volatile int pollingThreadId = -1;
@@ -77,12 +72,10 @@ public final class OwnCore implements AutoCloseable {
     }
     ThreadAffinity.setMask(CURRENT_THREAD, cores.polling());
     if (!cores.pollingOverflow().isEmpty()) {
-      guard.watchThread(
-          pollingThreadId,
-          cores.isExclusive() ? MAX_EXCLUSIVE_WAIT_SHARE : MAX_ISOLATED_WAIT_SHARE,
-          MAX_POLLING_PROMOTION_NS);
+      // Only the rate promotes an exclusive thread, because promoted workers make it wait too.
+      guard.watchThread(pollingThreadId, cores.isExclusive() ? Double.MAX_VALUE : MAX_ISOLATED_WAIT_SHARE);
     }
-    if (!cores.isExclusive() || !cores.pollingOverflow().isEmpty()) {
+    if (!cores.isExclusive()) {
       // The new thread inherits the pinning.
       spinner =
           new CoreSpinner(
@@ -99,8 +92,7 @@ public final class OwnCore implements AutoCloseable {
   }
 
   /**
-   * Returns whether the polling thread has starved recently, so that the machine counts as
-   * saturated.
+   * Returns whether the polling thread has left its core, because the load is high.
    */
   public boolean isPromoted() {
     return isPromoted;
@@ -119,14 +111,14 @@ public final class OwnCore implements AutoCloseable {
   }
 
   public void preventHalt() {
-    // A promoted thread with an exclusive core blocks there, and one of a pair has left its core.
-    if (spinner != null && isPromoted == cores.isExclusive()) {
+    if (spinner != null && !isPromoted) {
       spinner.extendSpinning();
     }
   }
 
-  public void checkWorkers(long nowNs) {
-    guard.checkWorkers(nowNs);
+  /** {@code sequence} is the last one that this node has processed. */
+  public void checkWorkers(long sequence, long nowNs) {
+    guard.checkWorkers(nowNs, cores.hasPairs() && rateMonitor.pollHighRate(sequence, nowNs));
   }
 
   @Override
@@ -148,10 +140,10 @@ public final class OwnCore implements AutoCloseable {
       if (!isBackground) {
         ThreadScheduling.requestShortTimeSlice(threadId);
       }
-      guard.watchThread(threadId, MAX_ISOLATED_WAIT_SHARE, PROMOTION_NS);
+      guard.watchThread(threadId, MAX_ISOLATED_WAIT_SHARE);
     } else if (usesIdleClass && isBackground) {
       demoteThread(threadId);
-      guard.watchThread(threadId, MAX_IDLE_CLASS_WAIT_SHARE, PROMOTION_NS);
+      guard.watchThread(threadId, MAX_IDLE_CLASS_WAIT_SHARE);
     }
   }
 

@@ -18,18 +18,14 @@ final class StarvationGuard implements AutoCloseable {
   private static final class WorkerThread {
     final int id;
     final double maxWaitShare;
-    final long maxPromotionNs;
     final CounterFile statistics;
 
     /** The total time in run queues at the previous sample; unknown before the first. */
     long waitNs = Long.MAX_VALUE;
 
-    boolean isPromoted;
-    long promotionNs = PROMOTION_NS;
-    long promotionEndNs = Long.MIN_VALUE;
+    long promotionEndNs = Long.MAX_VALUE;
 
-    WorkerThread(int id, double maxWaitShare, long maxPromotionNs, Path statisticsFile) {
-      this.maxPromotionNs = maxPromotionNs;
+    WorkerThread(int id, double maxWaitShare, Path statisticsFile) {
       this.maxWaitShare = maxWaitShare;
       this.id = id;
       statistics = new CounterFile(statisticsFile);
@@ -53,22 +49,21 @@ final class StarvationGuard implements AutoCloseable {
 
   /**
    * Watches a demoted thread until it ends. It starves if it waits for a core for more than {@code
-   * maxWaitShare} of the time. If that recurs within {@link #PROMOTION_NS} of a demotion, the next
-   * promotion lasts twice as long, up to {@code maxPromotionNs}. Thread-safe.
+   * maxWaitShare} of the time. Thread-safe.
    */
-  void watchThread(int threadId, double maxWaitShare, long maxPromotionNs) {
+  void watchThread(int threadId, double maxWaitShare) {
     watchThread(
         threadId,
         maxWaitShare,
-        maxPromotionNs,
         Path.of("/proc/self/task", Integer.toString(threadId), "schedstat"));
   }
 
-  void watchThread(int threadId, double maxWaitShare, long maxPromotionNs, Path statisticsFile) {
-    workers.add(new WorkerThread(threadId, maxWaitShare, maxPromotionNs, statisticsFile));
+  void watchThread(int threadId, double maxWaitShare, Path statisticsFile) {
+    workers.add(new WorkerThread(threadId, maxWaitShare, statisticsFile));
   }
 
-  void checkWorkers(long nowNs) {
+  /** With {@code promotesAll}, every thread counts as starving. */
+  void checkWorkers(long nowNs, boolean promotesAll) {
     long elapsedNs = nowNs - lastSampleNs;
     if (elapsedNs < SAMPLE_INTERVAL_NS) {
       return;
@@ -80,7 +75,7 @@ final class StarvationGuard implements AutoCloseable {
       if (timesNs[0] == 0) {
         workers.remove(i).statistics.close();
       } else {
-        updatePromotion(worker, elapsedNs, nowNs);
+        updatePromotion(worker, elapsedNs, nowNs, promotesAll);
       }
     }
   }
@@ -90,19 +85,15 @@ final class StarvationGuard implements AutoCloseable {
     workers.forEach(worker -> worker.statistics.close());
   }
 
-  private void updatePromotion(WorkerThread worker, long elapsedNs, long nowNs) {
-    if (timesNs[1] - worker.waitNs > worker.maxWaitShare * elapsedNs) {
-      if (!worker.isPromoted) {
-        boolean hasRecurred = nowNs < worker.promotionEndNs + PROMOTION_NS;
-        worker.promotionNs =
-            hasRecurred ? Math.min(2 * worker.promotionNs, worker.maxPromotionNs) : PROMOTION_NS;
-        worker.isPromoted = true;
-        promoteThread.accept(worker.id);
-      }
-      worker.promotionEndNs = nowNs + worker.promotionNs;
-    } else if (worker.isPromoted && nowNs >= worker.promotionEndNs) {
-      worker.isPromoted = false;
+  private void updatePromotion(WorkerThread worker, long elapsedNs, long nowNs, boolean promotesAll) {
+    if (promotesAll || timesNs[1] - worker.waitNs > worker.maxWaitShare * elapsedNs) {
+      if (worker.promotionEndNs == Long.MAX_VALUE) {
+promoteThread.accept(worker.id);
+}
+      worker.promotionEndNs = nowNs + PROMOTION_NS;
+    } else if (nowNs >= worker.promotionEndNs) {
       demoteThread.accept(worker.id);
+      worker.promotionEndNs = Long.MAX_VALUE;
     }
 
     worker.waitNs = timesNs[1];

@@ -60,7 +60,7 @@ class CoreAssignmentTest {
           allowed,  disk, index, threadCount, pollingOverflow, overflow
           0123,     3,    0,     4,           '',              02
           0123,     3,    1,     4,           023,             02
-          0123,     3,    3,     4,           3,               02
+          0123,     3,    3,     4,           023,             02
           01234567, '',   2,     8,           '',              014567
           01234567, '',   3,     8,           014567,          014567
           012345,   5,    1,     4,           '',              01234

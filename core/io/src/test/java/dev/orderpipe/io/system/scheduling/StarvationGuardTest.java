@@ -16,6 +16,7 @@ class StarvationGuardTest {
   private static final long INTERVAL_NS = StarvationGuard.SAMPLE_INTERVAL_NS;
 
   private final List<String> events = new ArrayList<>();
+  private boolean promotesAll;
   private long nowNs;
   private long totalWaitNs = 1000 * INTERVAL_NS;
 
@@ -25,7 +26,7 @@ class StarvationGuardTest {
     Path file = Files.createFile(directory.resolve("schedstat"));
     try (StarvationGuard guard =
         new StarvationGuard(id -> events.add("promote " + id), id -> events.add("demote " + id))) {
-      guard.watchThread(7, /* maxWaitShare= */ 0.5, StarvationGuard.PROMOTION_NS, file);
+      guard.watchThread(7, /* maxWaitShare= */ 0.5, file);
       takeSample(guard, file, INTERVAL_NS, /* waitNs= */ 0);
       takeSample(guard, file, INTERVAL_NS, INTERVAL_NS / 2);
       takeSample(guard, file, 4 * INTERVAL_NS, INTERVAL_NS);
@@ -37,34 +38,12 @@ class StarvationGuardTest {
 
       takeSample(guard, file, INTERVAL_NS, /* waitNs= */ 0);
       assertThat(events).containsExactly("promote 7", "demote 7");
-    }
-  }
 
-  @Test
-  void doublesThePromotionWhileStarvationRecurs(@TempDir Path directory) throws IOException {
-    Assumptions.assumeTrue(Linux.isAvailable());
-    Path file = Files.createFile(directory.resolve("schedstat"));
-    try (StarvationGuard guard =
-        new StarvationGuard(_ -> events.add("promote"), _ -> events.add("demote"))) {
-      guard.watchThread(7, /* maxWaitShare= */ 0.5, 4 * StarvationGuard.PROMOTION_NS, file);
+      promotesAll = true;
       takeSample(guard, file, INTERVAL_NS, /* waitNs= */ 0);
-      for (long factor : new long[] {1, 2, 4, 4}) {
-        assertThat(measurePromotionNs(guard, file))
-            .isEqualTo(factor * StarvationGuard.PROMOTION_NS);
-      }
-      takeSample(guard, file, StarvationGuard.PROMOTION_NS, /* waitNs= */ 0);
-      assertThat(measurePromotionNs(guard, file)).isEqualTo(StarvationGuard.PROMOTION_NS);
-    }
-  }
-
-  /** Starves the thread for one sample, and returns the time until its demotion. */
-  private long measurePromotionNs(StarvationGuard guard, Path file) throws IOException {
-    takeSample(guard, file, INTERVAL_NS, INTERVAL_NS);
-    long startNs = nowNs;
-    while (events.getLast().equals("promote")) {
       takeSample(guard, file, INTERVAL_NS, /* waitNs= */ 0);
+      assertThat(events).containsExactly("promote 7", "demote 7", "promote 7");
     }
-    return nowNs - startNs;
   }
 
   private void takeSample(StarvationGuard guard, Path file, long elapsedNs, long waitNs)
@@ -72,6 +51,6 @@ class StarvationGuardTest {
     nowNs += elapsedNs;
     totalWaitNs += waitNs;
     Files.writeString(file, "1 " + totalWaitNs + " 1");
-    guard.checkWorkers(nowNs);
+    guard.checkWorkers(nowNs, promotesAll);
   }
 }

@@ -21,7 +21,8 @@ record CoreAssignment(
     BitSet background,
     BitSet overflow,
     boolean isIsolated,
-    boolean isExclusive, boolean hasPairs) {
+    boolean isExclusive,
+    boolean hasPairs) {
   /** The background work of this many nodes fits one core at moderate rates. */
   private static final int NODES_PER_BACKGROUND_CORE = 4;
 
@@ -37,7 +38,8 @@ record CoreAssignment(
           overflow,
           overflow,
           /* isIsolated= */ false,
-          /* isExclusive= */ false, /* hasPairs= */ false);
+          /* isExclusive= */ false,
+          /* hasPairs= */ false);
     }
 
     // Polling threads take the last processors, because some kernels pack other programs' threads
@@ -64,11 +66,14 @@ record CoreAssignment(
       pollingOverflow.andNot(pairProcessors);
     }
     overflow.andNot(pairProcessors);
-    return new CoreAssignment(createMask(List.of(processors.get(backgroundCount + pollingIndex))), pollingOverflow,
+    return new CoreAssignment(
+        createMask(List.of(processors.get(backgroundCount + pollingIndex))),
+        pollingOverflow,
         createMask(processors.subList(0, backgroundCount)),
         overflow,
         /* isIsolated= */ true,
-        isExclusive, /* hasPairs= */ pairCount > 0);
+        isExclusive,
+        /* hasPairs= */ pairCount > 0);
   }
 
   private static BitSet createMask(List<Integer> processors) {

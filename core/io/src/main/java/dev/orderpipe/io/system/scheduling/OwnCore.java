@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * polling thread spins only on an exclusive core. Otherwise it blocks between cycles, and a spinner
  * in the idle class keeps the core from halting.
  *
- * <p>A thread that starves in this layout is promoted: it may use other cores, and does not spin. At a high rate, a machine with pairs promotes all threads but the first of each pair. See journal/own-core.md.
+ * <p>A thread that starves in this layout is promoted: it may use other cores, and does not spin.
+ * At a high rate, a machine with pairs promotes all threads but the first of each pair. See
+ * journal/own-core.md.
  */
 public final class OwnCore implements AutoCloseable {
   /** Below the workers, but high enough to release the JVM's locks soon. */
@@ -24,7 +26,6 @@ public final class OwnCore implements AutoCloseable {
   // The share of time for which a thread may wait for a core before it is promoted.
   private static final double MAX_ISOLATED_WAIT_SHARE = 0.35;
   private static final double MAX_IDLE_CLASS_WAIT_SHARE = 0.8;
-
 
   /** The workers that started before the claim, by thread ID. */
   private final Map<Integer, Priority> workerPriorities = new ConcurrentHashMap<>();
@@ -73,7 +74,8 @@ public final class OwnCore implements AutoCloseable {
     ThreadAffinity.setMask(CURRENT_THREAD, cores.polling());
     if (!cores.pollingOverflow().isEmpty()) {
       // Only the rate promotes an exclusive thread, because promoted workers make it wait too.
-      guard.watchThread(pollingThreadId, cores.isExclusive() ? Double.MAX_VALUE : MAX_ISOLATED_WAIT_SHARE);
+      guard.watchThread(
+          pollingThreadId, cores.isExclusive() ? Double.MAX_VALUE : MAX_ISOLATED_WAIT_SHARE);
     }
     if (!cores.isExclusive()) {
       // The new thread inherits the pinning.
@@ -91,9 +93,7 @@ public final class OwnCore implements AutoCloseable {
     return claimed && cores.isExclusive() && !isPromoted;
   }
 
-  /**
-   * Returns whether the polling thread has left its core, because the load is high.
-   */
+  /** Returns whether the polling thread has left its core, because the load is high. */
   public boolean isPromoted() {
     return isPromoted;
   }

@@ -85,11 +85,12 @@ final class StarvationGuard implements AutoCloseable {
     workers.forEach(worker -> worker.statistics.close());
   }
 
-  private void updatePromotion(WorkerThread worker, long elapsedNs, long nowNs, boolean promotesAll) {
+  private void updatePromotion(
+      WorkerThread worker, long elapsedNs, long nowNs, boolean promotesAll) {
     if (promotesAll || timesNs[1] - worker.waitNs > worker.maxWaitShare * elapsedNs) {
       if (worker.promotionEndNs == Long.MAX_VALUE) {
-promoteThread.accept(worker.id);
-}
+        promoteThread.accept(worker.id);
+      }
       worker.promotionEndNs = nowNs + PROMOTION_NS;
     } else if (nowNs >= worker.promotionEndNs) {
       demoteThread.accept(worker.id);

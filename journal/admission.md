@@ -15,9 +15,14 @@ first out. So the limit must apply before the stamp, and it needs feedback withi
 | The same with a minimum that expires | Several flooding gateways take each other's queue for the base delay, unless they drain at the same moment |
 | **The lowest round trip plus the leader's present commit delay is the base delay** | Chosen. The commit delay follows disks, followers and cores, and contains no queue of the stages |
 
-`WindowController` sets the limit to the session's rate times that base delay, plus 512. This is the rule of FAST TCP: each flooding session keeps 512
-requests queued, so all get equal rates, and a session with fewer unanswered requests is never limited. The gateway applies the rule itself.
+`WindowController` sets the limit to the session's rate times that base delay, plus an allowance. This is the rule of FAST TCP: each busy session keeps its allowance
+queued, so all get equal rates, and a session with fewer unanswered requests is never limited. The gateway applies the rule itself.
 The leader's credit, turns and flow window still bound one that does not.
+
+A fixed allowance of 512 was a wrong guess. A sole gateway that offered 1,200,000/s got 469,000/s with it, and 1,167,000/s without a limit (one run each, on
+a contended host). Its window probably crossed the stages as one batch, so that they never worked in parallel. Low delay for the others thus costs a busy session half
+of its throughput, which is right only for one that floods. Sessions now divide another 8,192 by their rates. One whose load exceeds 1.5 times what that window
+has served loses its part, unless it is nearly alone.
 
 ## Refusals
 

@@ -22,6 +22,9 @@ final class OverloadDetector {
   /** Per period, so that one bulk load does not hide all later surges. */
   private static final double LOAD_PEAK_DECAY = 0.75;
 
+  /** A flooding session then gets its whole window again, in case the capacity has risen. */
+  private static final int FLOOD_SAMPLE_COUNT = 30 * SAMPLES_PER_MAX_DELAY;
+
   /** Until the partition has decided this many, it or this process may be slow while compiling. */
   static final long WARM_UP_REQUEST_COUNT = 1_000_000;
 
@@ -35,12 +38,17 @@ final class OverloadDetector {
   private long lastSequence;
   private long sampleStartNs;
   private long periodStartNs;
+  private long warmPeriodCount;
   private boolean hasRefusalInPeriod;
   private int growingSampleCount;
   private int surgeSampleCount;
   private int slowSampleCount;
   private int samplesSinceRefusal;
   private boolean overloaded;
+
+  // The samples in succession whose load far exceeded servedRate: the highest rate during them.
+  private int excessSampleCount;
+  private double servedRate;
 
   OverloadDetector(Duration maxQueueDelay) {
     maxDelayNs = maxQueueDelay.toNanos();
@@ -85,6 +93,11 @@ final class OverloadDetector {
     return overloaded;
   }
 
+  /** Returns whether the load far exceeds the rate that the session got with its whole window. */
+  boolean isFlooding() {
+    return overloaded && excessSampleCount >= TREND_SAMPLE_COUNT;
+  }
+
   /** Returns whether the session is overloaded although the partition is as fast as ever. */
   boolean isSaturated() {
     return overloaded && slowSampleCount < TREND_SAMPLE_COUNT && isWarm();
@@ -101,6 +114,9 @@ final class OverloadDetector {
     boolean isGrowing = offered.getRate() > MIN_GROWTH_RATIO * transmitted.getRate();
     growingSampleCount = isGrowing ? growingSampleCount + 1 : 0;
     surgeSampleCount = isGrowing && isSurge() ? surgeSampleCount + 1 : 0;
+    servedRate = Math.max(excessSampleCount == 0 ? 0 : servedRate, transmitted.getRate());
+    boolean isExcess = offered.getRate() > MIN_SURGE_RATIO * servedRate;
+    excessSampleCount = isExcess ? (excessSampleCount + 1) % FLOOD_SAMPLE_COUNT : 0;
     if (overloaded && ++samplesSinceRefusal > TREND_SAMPLE_COUNT) {
       overloaded = false;
       surgeSampleCount = 0;
@@ -110,6 +126,7 @@ final class OverloadDetector {
       offered.finishPeriod(nowNs - periodStartNs, !hasRefusalInPeriod);
       decided.finishPeriod(nowNs - periodStartNs, !hasRefusalInPeriod);
       periodStartNs = nowNs;
+      warmPeriodCount += decided.getTotal() >= WARM_UP_REQUEST_COUNT ? 1 : 0;
       hasRefusalInPeriod = false;
     }
   }
@@ -121,6 +138,7 @@ final class OverloadDetector {
   }
 
   private boolean isWarm() {
-    return decided.getTotal() >= WARM_UP_REQUEST_COUNT;
+    // The peaks need a whole period, and the first one may have begun before the load.
+    return warmPeriodCount >= 2;
   }
 }

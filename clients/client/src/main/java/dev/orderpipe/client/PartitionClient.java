@@ -164,6 +164,8 @@ final class PartitionClient {
       replies.onReplies(session, node, buffer, offset, length, nowNs);
       repairs.recordReplyMessage();
       overload.recordSequence(replies.getConfirmedSequence());
+      // In an overload, only urgent requests can make the backlog that long.
+      window.getController().setFlooding(overload.isFlooding() && !isBacklogged());
     } else if (node.role() == Role.SEQUENCER
         && type == MessageType.SESSION_STATUS
         && length >= SessionStatusDecoder.BLOCK_LENGTH) {
@@ -328,7 +330,9 @@ final class PartitionClient {
         sequencers.recordGap(nowNs - window.getOldestTransmissionNs(), nowNs);
       }
       sender.applyStatus(status, nowNs);
-      window.setCommitDelayNs(TimeUnit.MICROSECONDS.toNanos(status.commitDelayMicros()));
+      window
+          .getController()
+          .setCommitDelayNs(TimeUnit.MICROSECONDS.toNanos(status.commitDelayMicros()));
       openOrderLimit = status.openOrderLimit();
       undatedIdLimit = status.maxUndatedIds();
     }
@@ -372,7 +376,8 @@ final class PartitionClient {
     boolean isRefused =
         isAtLimit
             || (overload.isOverloaded()
-                && backlog.size() >= window.getLimit() / 2
+                && backlog.size()
+                    >= Math.max(WindowController.MIN_ALLOWANCE, window.getUnansweredCount()) / 2
                 && !RequestClasses.isUrgent(record, 0));
     if (!isRefused) {
       return false;

@@ -35,7 +35,14 @@ final class ReplyReceiver {
     votes.addVotes(slot, replies.epoch(), buffer, replies.limit(), offset + length);
     if (votes.isOldestConfirmed()) {
       progress.recordReply(window.getOldestTransmissionNs(), nowNs);
+      long startNumber = window.getStartNumber();
+      long startSequence = votes.getConfirmedSequence();
       votes.reportConfirmedReplies();
+      window
+          .getController()
+          .recordProgress(
+              Math.max(0, window.getStartNumber() - startNumber),
+              votes.getConfirmedSequence() - startSequence);
       window.updateLimit(nowNs);
     }
   }

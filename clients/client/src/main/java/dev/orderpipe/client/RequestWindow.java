@@ -40,13 +40,17 @@ final class RequestWindow {
     return endNumber;
   }
 
+  long getUnansweredCount() {
+    return endNumber - startNumber;
+  }
+
   /** Returns the most requests that may be unanswered when a new one is sent. */
   int getLimit() {
     return controller.getLimit();
   }
 
-  void setCommitDelayNs(long delayNs) {
-    controller.setCommitDelayNs(delayNs);
+  WindowController getController() {
+    return controller;
   }
 
   /** Adapts the limit to the last batch that {@link #reportReplies} has completed. */

@@ -121,8 +121,8 @@ class GatewayDeliveryTest {
     simulation.runFor(ofMillis(500));
     assertThat(partition.records)
         .hasSizeBetween(
-            WindowController.QUEUED_REQUEST_COUNT - RequestBatch.MAX_REQUESTS,
-            WindowController.QUEUED_REQUEST_COUNT);
+            WindowController.MIN_ALLOWANCE - RequestBatch.MAX_REQUESTS,
+            WindowController.MIN_ALLOWANCE);
 
     Arrays.fill(partition.replyReasons, Reason.OK);
     assertDeliveredInOrder(Limits.SESSION_WINDOW + 10);

@@ -57,6 +57,23 @@ class OverloadDetectorTest {
   }
 
   @Test
+  void floodingEndsWithALoadThatTheWholeWindowCanServe() {
+    warmUp();
+    findOverloadStart(200, 3 * CAPACITY, CAPACITY);
+    findOverloadStart(1000, 3 * CAPACITY, CAPACITY / 3);
+    assertThat(detector.isFlooding()).isTrue();
+    findOverloadStart(50, CAPACITY, CAPACITY / 3);
+    assertThat(detector.isFlooding()).isFalse();
+  }
+
+  @Test
+  void aSlowdownInTheSecondSecondOfAHighLoadIsNoSurge() {
+    assertThat(findOverloadStart(700, 1, CAPACITY)).isEqualTo(NEVER);
+    assertThat(findOverloadStart(1000, CAPACITY, CAPACITY)).isEqualTo(NEVER);
+    assertThat(findOverloadStart(250, CAPACITY, CAPACITY / 2)).isEqualTo(NEVER);
+  }
+
+  @Test
   void shortBurstIsNoSurge() {
     warmUp();
     assertThat(findOverloadStart(50, 10 * CAPACITY, CAPACITY)).isEqualTo(NEVER);
@@ -83,7 +100,7 @@ class OverloadDetectorTest {
   }
 
   private void warmUp() {
-    assertThat(findOverloadStart(3000, PEAK, CAPACITY)).isEqualTo(NEVER);
+    assertThat(findOverloadStart(5000, PEAK, CAPACITY)).isEqualTo(NEVER);
   }
 
   /** Runs all steps, and returns the first one in which the backlog was to be refused. */

@@ -1,6 +1,7 @@
 package dev.orderpipe.client;
 
-import static dev.orderpipe.client.WindowController.QUEUED_REQUEST_COUNT;
+import static dev.orderpipe.client.WindowController.MIN_ALLOWANCE;
+import static dev.orderpipe.client.WindowController.SHARED_ALLOWANCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -16,12 +17,24 @@ class WindowControllerTest {
   private static final long SERVICE_NS = 1000;
 
   @ParameterizedTest
-  @ValueSource(longs = {400_000, 3_000_000, 10_000_000})
-  void fillsThePipelineAndQueuesAFixedCount(long baseDelayNs) {
+  @ValueSource(longs = {400_000, 3_000_000, 6_000_000})
+  void aSoleSessionFillsThePipelineAndQueuesAllAllowances(long baseDelayNs) {
     WindowController controller = new WindowController();
+    controller.setFlooding(true);
     runRounds(baseDelayNs, controller);
     assertThat(controller.getLimit() - baseDelayNs / SERVICE_NS)
-        .isCloseTo(QUEUED_REQUEST_COUNT, withinPercentage(10));
+        .isCloseTo(MIN_ALLOWANCE + SHARED_ALLOWANCE, withinPercentage(5));
+  }
+
+  @Test
+  void aFloodingSessionQueuesOnlyTheLeastAllowanceBeforeOthers() {
+    WindowController first = new WindowController();
+    WindowController second = new WindowController();
+    first.setFlooding(true);
+    second.setFlooding(true);
+    second.recordReply(1, 400_000);
+    runRounds(400_000, first, second);
+    assertThat(first.getLimit()).isCloseTo(MIN_ALLOWANCE + 200, withinPercentage(5));
   }
 
   @Test
@@ -38,9 +51,9 @@ class WindowControllerTest {
   void followsASlowerCommit() {
     WindowController controller = new WindowController();
     runRounds(400_000, controller);
-    controller.setCommitDelayNs(5_000_000);
-    runRounds(5_400_000, controller);
-    assertThat(controller.getLimit() * SERVICE_NS).isGreaterThan(5_400_000);
+    controller.setCommitDelayNs(12_000_000);
+    runRounds(12_400_000, controller);
+    assertThat(controller.getLimit() * SERVICE_NS).isGreaterThan(12_400_000);
   }
 
   @Test
@@ -51,15 +64,16 @@ class WindowControllerTest {
   }
 
   private static void runRounds(long baseDelayNs, WindowController... controllers) {
-    if (controllers[0].getLimit() == QUEUED_REQUEST_COUNT) {
+    if (controllers[0].getLimit() == MIN_ALLOWANCE) {
       controllers[0].recordReply(1, baseDelayNs);
     }
-    for (int round = 0; round < 200; round++) {
+    for (int round = 0; round < 2000; round++) {
       long unansweredCount = 0;
       for (WindowController controller : controllers) {
         unansweredCount += controller.getLimit();
       }
       for (WindowController controller : controllers) {
+        controller.recordProgress(controller.getLimit(), unansweredCount);
         controller.recordReply(
             controller.getLimit(), Math.max(baseDelayNs, unansweredCount * SERVICE_NS));
       }

@@ -3,8 +3,7 @@ package dev.orderpipe.stages.risk;
 import dev.orderpipe.protocol.record.ForwardedRequest;
 
 /**
- * A shortcut that accepts the commonest orders and cancels of credit accounts in half of the
- * instructions; see journal/risk-stage-batches.md. It rejects nothing: the {@link OrderRules}
+ * A shortcut that accepts the commonest orders and cancels of credit accounts, which saves a sixth of their time; see journal/broker-rules.md. It rejects nothing: the {@link OrderRules}
  * decide every request that it declines. Where it accepts, they would produce the same output and
  * rows.
  */
@@ -23,8 +22,8 @@ final class PlainOrderPath {
     orders = state.orders;
   }
 
-  /** Must precede {@link #tryAccept} if another path has applied a record. */
-  boolean updateIsEnabled() {
+  /** Returns whether {@link #tryAccept} may be called, until another path applies a record. */
+  boolean prepare() {
     currentDay = (int) state.settings.currentDay.get();
     maxOpenOrders = state.settings.maxOpenOrders.get();
     return state.controls.isEmpty()

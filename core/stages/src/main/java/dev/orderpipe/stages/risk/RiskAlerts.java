@@ -1,6 +1,7 @@
 package dev.orderpipe.stages.risk;
 
 import dev.orderpipe.io.Clock;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 
 /**
@@ -21,8 +22,9 @@ final class RiskAlerts {
   /** The ordinals of the accounts that were beyond their limit when they were last checked. */
   private final BitSet exceededOrdinals = new BitSet();
 
-  private int exceededCount;
-  private int nextAccountOrdinal;
+  /** The same ordinals, in the order of their next check. */
+  private final ArrayDeque<Integer> uncheckedOrdinals = new ArrayDeque<>();
+
   private int nextInstrumentOrdinal;
   private int staleCountInPass;
   private int staleCount;
@@ -40,7 +42,7 @@ final class RiskAlerts {
   }
 
   int getExceededAccountCount() {
-    return exceededCount;
+    return uncheckedOrdinals.size();
   }
 
   int getStalePriceCount() {
@@ -53,7 +55,7 @@ final class RiskAlerts {
         && accounts.computeExposure() > accounts.getBalance()
         && !exceededOrdinals.get(accounts.getOrdinal())) {
       exceededOrdinals.set(accounts.getOrdinal());
-      exceededCount++;
+      uncheckedOrdinals.addLast(accounts.getOrdinal());
     }
   }
 
@@ -69,16 +71,13 @@ final class RiskAlerts {
   }
 
   private void checkExceededAccounts() {
-    for (int i = 0; i < ACCOUNTS_PER_STEP && exceededCount > 0; i++) {
-      int ordinal = exceededOrdinals.nextSetBit(nextAccountOrdinal);
-      nextAccountOrdinal = ordinal + 1;
-      if (ordinal < 0) {
-        return;
-      }
+    for (int i = Math.min(ACCOUNTS_PER_STEP, uncheckedOrdinals.size()); i > 0; i--) {
+      Integer ordinal = uncheckedOrdinals.removeFirst();
       accounts.moveToOrdinal(ordinal);
-      if (accounts.computeExposure() <= accounts.getBalance()) {
+      if (accounts.computeExposure() > accounts.getBalance()) {
+        uncheckedOrdinals.addLast(ordinal);
+      } else {
         exceededOrdinals.clear(ordinal);
-        exceededCount--;
       }
     }
   }

@@ -140,7 +140,7 @@ public final class RiskStateMachine implements StateMachine {
     PlannedRequest[] requests = prefetcher.getRequests();
     PlainOrderPath shortcut = plainPath;
     TableSet tables = tableSet;
-    boolean mayBePlain = usesPlainPath && shortcut.updateIsEnabled();
+    boolean mayBePlain = usesPlainPath && shortcut.prepare();
     for (int i = 0; i < count; i++) {
       PlannedRequest request = requests[i];
       if (request.isFirstInRun) {
@@ -150,7 +150,7 @@ public final class RiskStateMachine implements StateMachine {
         appendDecision(Reason.OK, request, output);
       } else {
         applyRecord(input, request, output);
-        mayBePlain = mayBePlain && shortcut.updateIsEnabled();
+        mayBePlain = mayBePlain && shortcut.prepare();
       }
       long sequence = request.sequence;
       if ((sequence & (OrderSweeper.STEP_INTERVAL - 1)) == 0) {

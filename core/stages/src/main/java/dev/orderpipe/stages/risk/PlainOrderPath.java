@@ -3,9 +3,9 @@ package dev.orderpipe.stages.risk;
 import dev.orderpipe.protocol.record.ForwardedRequest;
 
 /**
- * A shortcut that accepts the commonest orders and cancels of credit accounts, which saves a sixth of their time; see journal/broker-rules.md. It rejects nothing: the {@link OrderRules}
- * decide every request that it declines. Where it accepts, they would produce the same output and
- * rows.
+ * A shortcut that accepts the commonest orders and cancels of credit accounts, which saves a sixth
+ * of their time; see journal/broker-rules.md. It rejects nothing: the {@link OrderRules} decide
+ * every request that it declines. Where it accepts, they would produce the same output and rows.
  */
 final class PlainOrderPath {
   private final RiskState state;

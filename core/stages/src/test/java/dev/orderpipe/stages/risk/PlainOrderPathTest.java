@@ -32,10 +32,15 @@ class PlainOrderPathTest {
             script.runLine("end_of_day " + round / 20);
             script.runLine("day " + (round / 20 + 1));
           }
-          // A cancel has a candidate row only if its order was in an earlier batch.
-          for (int start = 0; start < steps.size(); start += 5) {
-            script.applySteps(steps.subList(start, Math.min(steps.size(), start + 5)));
-          }
+        }
+        // A cancel has a candidate row only if its order was in an earlier batch.
+        for (int start = 0; start < steps.size(); start += 5) {
+          List<String> batch = steps.subList(start, Math.min(steps.size(), start + 5));
+          shortcut.applySteps(batch);
+          rules.applySteps(batch);
+          assertThat(shortcut.chain.getRiskOutput().hasSamePayload(rules.chain.getRiskOutput()))
+              .as("%s", batch)
+              .isTrue();
         }
 
         assertThat(shortcut.chain.listDigests())

@@ -101,6 +101,7 @@ public final class SequencerService implements NodeService, LogListener {
     Worker diskWorker = environment.createWorker("disk-space", Environment.Priority.BACKGROUND);
     monitor = new ClusterMonitor(self, environment.getClock(), metrics);
     monitor.setPlacement(transport::isSameHost);
+    monitor.setMinRoundInterval(settings.roundIntervals().min());
     window = new FlowWindow(settings.getWindowSize());
     batching =
         new BatchController(

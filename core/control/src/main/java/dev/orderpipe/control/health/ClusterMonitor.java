@@ -9,6 +9,7 @@ import dev.orderpipe.protocol.control.ReplicaState;
 import dev.orderpipe.protocol.control.SequencerReportDecoder;
 import dev.orderpipe.protocol.control.SessionProbeDecoder;
 import dev.orderpipe.protocol.record.EjectionCause;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
@@ -63,6 +64,11 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
   /** {@code isSameHost} must follow the moves of slots. */
   public void setPlacement(BiPredicate<NodeId, NodeId> isSameHost) {
     this.isSameHost = isSameHost;
+  }
+
+  /** Rounds more than 6 ms apart lengthen the timeout for ejections, but not for availability. */
+  public void setMinRoundInterval(Duration interval) {
+    adaptiveTimeout.setMinRoundInterval(interval);
   }
 
   /** Sets the committed epoch. Replicas count as loading until they report it. */

@@ -7,6 +7,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.control.ReplicaState;
 import dev.orderpipe.protocol.record.EjectionCause;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,17 @@ class ClusterMonitorTest {
     cluster.runForMillis(20_000);
     cluster.silentNodes.add(RISK.get(0));
     cluster.runForMillis(500);
+    assertThat(cluster.getFaults()).containsOnlyKeys(RISK.get(0));
+  }
+
+  @Test
+  void toleratesLongerSilenceWhereRoundsAreFarApart() {
+    monitor.setMinRoundInterval(Duration.ofMillis(15));
+    cluster.silentNodes.add(RISK.get(0));
+    cluster.runForMillis(1100);
+    assertThat(cluster.getFaults()).isEmpty();
+
+    cluster.runForMillis(100);
     assertThat(cluster.getFaults()).containsOnlyKeys(RISK.get(0));
   }
 

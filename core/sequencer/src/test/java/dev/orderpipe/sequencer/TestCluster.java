@@ -86,15 +86,16 @@ final class TestCluster {
 
   private static SequencerSettings createSettings(LinkSettings link) {
     return SequencerSettings.createDefault(
-        new PartitionSettings(0, 1, 10, 10),
-        Limits.getMaxPayloadBytes(Limits.MIN_DATAGRAM_BYTES),
-        new BatchController.Intervals(Duration.ZERO, Duration.ZERO, Duration.ofMillis(10)),
-        /* heartbeatsPerLossProbe= */ 1,
-        link,
-        1_000_000,
-        1 << 30,
-        null,
-        /* sharedClock= */ false);
+            new PartitionSettings(0, 1, 10, 10),
+            Limits.getMaxPayloadBytes(Limits.MIN_DATAGRAM_BYTES),
+            new BatchController.Intervals(Duration.ZERO, Duration.ZERO, Duration.ofMillis(10)),
+            /* heartbeatsPerLossProbe= */ 1,
+            link,
+            1_000_000,
+            1 << 30,
+            null,
+            /* sharedClock= */ false)
+        .withCheckpointInterval(Duration.ofSeconds(10));
   }
 
   private Optional<NodeId> findLeader() {

@@ -289,6 +289,7 @@ public final class RequestReader {
 
   /** Returns the offset after the numbers, which exceeds {@code endOffset} if they are invalid. */
   private int decodeNumbers(byte[] bytes, int offset, int endOffset) {
+    int descriptor = this.descriptor;
     int accountLength = 1 + (descriptor & ACCOUNT_LENGTH_MASK);
     int quantityLength = (descriptor >>> QUANTITY_LENGTH_SHIFT) & LENGTH_MASK;
     int priceLength = (descriptor >>> PRICE_LENGTH_SHIFT) & LENGTH_MASK;
@@ -296,10 +297,16 @@ public final class RequestReader {
     if (numbersEnd > endOffset || quantityLength > Long.BYTES || priceLength > Long.BYTES) {
       return endOffset + 1;
     }
-    account = ByteArrays.getLongBefore(bytes, offset + accountLength, accountLength);
-    quantity = ByteArrays.getLongBefore(bytes, numbersEnd - priceLength, quantityLength);
-    priceOrAmount = ByteArrays.getLongBefore(bytes, numbersEnd, priceLength);
+    readNumbers(bytes, numbersEnd, accountLength, quantityLength, priceLength);
     return numbersEnd;
+  }
+
+  private void readNumbers(
+      byte[] bytes, int endOffset, int accountLength, int quantityLength, int priceLength) {
+    int priceOffset = endOffset - priceLength;
+    account = ByteArrays.getLongBefore(bytes, priceOffset - quantityLength, accountLength);
+    quantity = ByteArrays.getLongBefore(bytes, priceOffset, quantityLength);
+    priceOrAmount = ByteArrays.getLongBefore(bytes, endOffset, priceLength);
   }
 
   /** Like {@link #decodeNumbers}. A short symbol and none take the same branches. */
@@ -312,13 +319,16 @@ public final class RequestReader {
     if (length < presentCount || start + length > endOffset) {
       return endOffset + 1;
     }
+    return readSymbol(bytes, start, length) ? start + length : endOffset + 1;
+  }
+
+  /** Returns whether the symbol's characters are valid. */
+  private boolean readSymbol(byte[] bytes, int start, int length) {
     int wordLength = Math.min(length, Long.BYTES);
     firstSymbolWord = ByteArrays.getLongBefore(bytes, start + wordLength, wordLength);
-    boolean isValidSymbol =
-        length <= Long.BYTES
-            ? (AsciiWords.markUnprintable(firstSymbolWord, length) & AsciiWords.ALL_MATCH) == 0
-            : FieldRules.isValidSymbol(getSymbol());
-    return isValidSymbol ? start + length : endOffset + 1;
+    return length <= Long.BYTES
+        ? (AsciiWords.markUnprintable(firstSymbolWord, length) & AsciiWords.ALL_MATCH) == 0
+        : FieldRules.isValidSymbol(getSymbol());
   }
 
   /** Returns whether the options, if any, are valid and end at {@code endOffset}. */

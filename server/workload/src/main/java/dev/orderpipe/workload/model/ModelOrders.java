@@ -57,10 +57,8 @@ final class ModelOrders {
       return null;
     }
     int nameDay = order.getNameDay(request.orderKey);
-    boolean matchesDay =
-        request.orderDay != UNDATED || request.type.isVenueEvent()
-            ? nameDay == request.orderDay
-            : request.day == UNDATED || nameDay <= request.day;
+    boolean needsEqualDay = request.orderDay != UNDATED || request.type.isVenueEvent();
+    boolean matchesDay = needsEqualDay ? nameDay == request.orderDay : (request.day == UNDATED || nameDay <= request.day);
     return matchesDay ? order : null;
   }
 

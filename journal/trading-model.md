@@ -42,3 +42,12 @@ run would fill the table in the second. A run instead resets every position that
 
 5% of its requests first got `insufficient_funds`. Two guesses that the accounts needed more cash gained nothing. The orders that were meant to be unaffordable, 1,000,000 shares,
 were affordable for the busiest accounts, and nothing cancelled them.
+
+On `benchmarks/run-lan 3 4` at 400,000/s, with 8 measured seconds each, in turn on one cluster of a busy host, at 7c189764:
+
+| Traffic | p50, ms | p99, ms |
+|---|---|---|
+| `standard` | 1.19, 1.01, 1.05 | 13.9, 5.7, 3.4 |
+| `brokerage` | 3.52, 2.52, 3.00 | 9.5, 17.8, 7.7 |
+
+The tail is mostly the host's, but the median shows that the target of 1.25 times the standard p99 is missed there. An earlier run of `StageBenchmark` had the risk stage at three times its standard cost.

@@ -28,6 +28,6 @@ final class RefusedOrders {
   }
 
   private static int getIndex(long key) {
-    return (int) (key * HASH_MULTIPLIER >>> (Long.SIZE - INDEX_BITS));
+    return (int) ((key * HASH_MULTIPLIER) >>> (Long.SIZE - INDEX_BITS));
   }
 }

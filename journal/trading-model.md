@@ -30,7 +30,7 @@ limits exactly without aiming at them. In 1,000 seeds the rarest rejection, `id_
 | 1.5% of the seeds | A bust during a pending replace reopened more than the order's quantity: 5 of an order of 2 | Fixed |
 | 7% of the seeds | Near 64 bits the stage answers `overflow` or `price_collar` although the exact result fits | Safe, and documented |
 | 1 of 500 seeds under faults | A clock that steps back may or may not revive a window of duplicates | Unspecified |
-| 1 of 100 seeds | A late fill with a wrong symbol counts in the status of the order that it names | Known issue |
+| 1 of 100 seeds | A late fill with a wrong symbol counts in the status of the order that it names | Fixed |
 
 Matching the stage's overflows rule by rule was tried and dropped: each rule revealed another intermediate result, and copying them ends the independence. The checker instead accepts
 those two rejections if an operand or value exceeds 2,000,000,000,000, counts them as `unchecked`, and goes on checking that they changed nothing.

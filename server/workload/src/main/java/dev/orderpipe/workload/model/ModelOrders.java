@@ -58,7 +58,10 @@ final class ModelOrders {
     }
     int nameDay = order.getNameDay(request.orderKey);
     boolean needsEqualDay = request.orderDay != UNDATED || request.type.isVenueEvent();
-    boolean matchesDay = needsEqualDay ? nameDay == request.orderDay : (request.day == UNDATED || nameDay <= request.day);
+    boolean matchesDay =
+        needsEqualDay
+            ? nameDay == request.orderDay
+            : (request.day == UNDATED || nameDay <= request.day);
     return matchesDay ? order : null;
   }
 

@@ -80,7 +80,7 @@ public final class RequestDraws {
     cashShare = plainRequestCount == 0 ? 0.75 : random.nextInt(2) * 0.5;
     errorShare = random.nextDouble(0.15);
     undatedShare = random.nextBoolean() ? 0 : random.nextDouble();
-    choices.add(new Choice(totalWeight = 30, this::drawOrder));
+    addFixedChoice(30, this::drawOrder);
     addRequestChoices();
     CommandDraws commands = new CommandDraws(random, values);
     for (CommandDraws.Kind kind : CommandDraws.Kind.values()) {
@@ -162,15 +162,18 @@ public final class RequestDraws {
                 .setReferencePrice(drawSymbol(), values.drawPrice())
                 .setPartition(partition.index));
     addChoice(2, this::drawRetry);
-    choices.add(new Choice(30, this::drawQuery));
-    totalWeight += 30;
+    addFixedChoice(30, this::drawQuery);
   }
 
   private void addChoice(double meanWeight, Function<Partition, Request> draw) {
     if (random.nextInt(5) != 0) {
-      choices.add(new Choice(meanWeight * random.nextDouble(2), draw));
-      totalWeight += choices.getLast().weight;
+      addFixedChoice(meanWeight * random.nextDouble(2), draw);
     }
+  }
+
+  private void addFixedChoice(double weight, Function<Partition, Request> draw) {
+    choices.add(new Choice(weight, draw));
+    totalWeight += weight;
   }
 
   private Request drawOrder(Partition partition) {

@@ -39,12 +39,13 @@ change of leader.
 A rejection in the risk stage was the obvious place, and is wrong: it is recorded, so it would use up the key of a withdrawal that the
 lost site has paid. The order stage refuses before it inserts the key. `--operators-only` exists because lifting the block for everyone would
 let a client's retry overtake the operator's, and be answered as new.
+A restore blocks only withdrawals: one that is paid twice cannot be recalled, and a single site must trade again without a further step.
 
 ## A long gap
 
 The standby reads the feed, so the audit record covers two trading days. A jump to a newer snapshot was not built. It would leave a gap
 in the standby's audit record, a disaster during the jump would find no usable state, and replacing a replicated log needs an agreement of its own.
-The cost is the time: an hour at 400,000/s takes about 15 minutes at 2,000,000/s.
+The cost is the time: at the measured 820,000/s, an hour at 400,000/s takes about another hour ([the link](standby-link.md)).
 
 ## Timelines do not replace the audit's proof
 

@@ -114,7 +114,7 @@
   </sbe:message>
 
   <!-- The site with siteId decides from here on. With losesData, the parent may have later records;
-       all sessions are then closed, and the admission is BLOCKED. -->
+       all sessions are then closed. admission is the code of the Admission from here on. -->
   <sbe:message name="TimelineStarted" id="39">
     <field name="timelineId" id="1" type="int64"/>
     <field name="parentId" id="2" type="int64"/>
@@ -122,6 +122,7 @@
     <field name="forkTimestampMicros" id="6" type="int64"/>
     <field name="siteId" id="4" type="int64"/>
     <field name="losesData" id="5" type="int8"/>
+    <field name="admission" id="7" type="int8"/>
   </sbe:message>
 
   <!-- admission is the code of an Admission. -->

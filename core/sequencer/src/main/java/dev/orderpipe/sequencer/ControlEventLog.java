@@ -148,7 +148,7 @@ final class ControlEventLog {
               + (sealedForId == SiteMap.SEALED_FOR_STANDBY
                   ? "a switchover"
                   : "good, because of timeline " + Timeline.formatId(sealedForId));
-      case SiteRecord.TimelineStarted(Timeline timeline, long siteId, boolean losesData) ->
+      case SiteRecord.TimelineStarted(Timeline timeline, long siteId, boolean losesData, _) ->
           "site %016x starts timeline %s after sequence number %d%s"
               .formatted(
                   siteId,

@@ -73,10 +73,25 @@ class WholeDayTest {
     assertThat(restoredRows.get(true)).hasSize(2).allMatch(row -> row.contains("data_loss=true"));
     assertThat(replayForEachAccount("withdrawal,W-1,,,,,550,"))
         .allMatch(result -> result.get("duplicate").equals("true"));
+    checkWithdrawalBlock();
   }
 
-  /** Sends the requests and expects all to be accepted. */
-  private List<CSVRecord> replayForEachAccount(String... requests) throws Exception {
+  private void checkWithdrawalBlock() throws Exception {
+    String withdrawal = "withdrawal,W-2,,,,,1,";
+    replayForEachAccount("deposit,D-2,,,,,10,", "order,B-2,IBM,buy,1,1,,");
+    assertThat(fixture.runCommand("status").output()).contains("withdrawals are refused");
+    fixture.runCommand("reconcile", "--operators-only").assertExitCode(0);
+    replayForEachAccount("order,B-3,IBM,buy,1,1,,");
+    fixture.runCommand(
+        "replay", writeRequests(withdrawal), "--output=" + directory.resolve("refused.csv"));
+    assertThat(parseRows(Files.readString(directory.resolve("refused.csv"))))
+        .hasSize(ACCOUNT_COUNT)
+        .allMatch(result -> result.get("reason").equals("reconciling"));
+    fixture.runCommand("reconcile").assertExitCode(0);
+    replayForEachAccount(withdrawal);
+  }
+
+  private String writeRequests(String... requests) throws IOException {
     List<String> lines = new ArrayList<>();
     lines.add("time_us,gateway,account,type,id,symbol,side,quantity,price,amount,order_id");
     for (int account = 1; account <= ACCOUNT_COUNT; account++) {
@@ -84,9 +99,15 @@ class WholeDayTest {
         lines.add("0,1," + account + "," + request);
       }
     }
-    Path file = Files.write(directory.resolve("requests.csv"), lines);
+    return Files.write(directory.resolve("requests.csv"), lines).toString();
+  }
+
+  /** Sends the requests and expects all to be accepted. */
+  private List<CSVRecord> replayForEachAccount(String... requests) throws Exception {
     Path resultFile = directory.resolve("results.csv");
-    fixture.runCommand("replay", file.toString(), "--output=" + resultFile).assertExitCode(0);
+    fixture
+        .runCommand("replay", writeRequests(requests), "--output=" + resultFile)
+        .assertExitCode(0);
     List<CSVRecord> results = parseRows(Files.readString(resultFile));
     assertThat(results).allMatch(result -> result.get("outcome").equals("accepted"));
     return results;

@@ -14,7 +14,8 @@ public sealed interface SiteRecord extends ControlRecord {
 
   record SiteSealed(long sealedForId) implements SiteRecord {}
 
-  record TimelineStarted(Timeline timeline, long siteId, boolean losesData) implements SiteRecord {}
+  record TimelineStarted(Timeline timeline, long siteId, boolean losesData, Admission admission)
+      implements SiteRecord {}
 
   record AdmissionChanged(Admission admission) implements SiteRecord {}
 }

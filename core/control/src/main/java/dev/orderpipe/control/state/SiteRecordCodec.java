@@ -50,7 +50,11 @@ final class SiteRecordCodec {
         new SiteSealedEncoder().wrap(buffer, offset).sealedForId(sealedForId);
         endRecord(RecordType.SITE_SEALED, batch);
       }
-      case TimelineStarted(Timeline timeline, long siteId, boolean losesData) -> {
+      case TimelineStarted(
+              Timeline timeline,
+              long siteId,
+              boolean losesData,
+              Admission admission) -> {
         new TimelineStartedEncoder()
             .wrap(buffer, offset)
             .timelineId(timeline.id())
@@ -58,7 +62,8 @@ final class SiteRecordCodec {
             .forkSequence(timeline.forkSequence())
             .forkTimestampMicros(timeline.forkTimestampMicros())
             .siteId(siteId)
-            .losesData(Flags.encode(losesData));
+            .losesData(Flags.encode(losesData))
+            .admission(admission.getCode());
         endRecord(RecordType.TIMELINE_STARTED, batch);
       }
       case AdmissionChanged(Admission admission) -> {
@@ -91,7 +96,8 @@ final class SiteRecordCodec {
                 started.forkSequence(),
                 started.forkTimestampMicros()),
             started.siteId(),
-            started.losesData() != 0);
+            started.losesData() != 0,
+            Admission.fromCode(started.admission()));
       }
       case ADMISSION_CHANGED ->
           new AdmissionChanged(

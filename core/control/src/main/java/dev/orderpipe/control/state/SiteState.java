@@ -95,6 +95,7 @@ public final class SiteState {
         checkSuccessor(started, sequence);
         timeline = started.timeline();
         sealedForId = SiteMap.NOT_SEALED;
+        admission = started.admission();
         isRestored = false;
         if (!map.isPrimary(started.siteId())) {
           primary = map.standby();
@@ -103,7 +104,7 @@ public final class SiteState {
         if (started.losesData()) {
           losses.subList(0, Math.max(0, losses.size() + 1 - SiteMap.MAX_LOSSES)).clear();
           losses.add(timeline);
-          admission = Admission.BLOCKED;
+
           maxLagMillis = 0; // The other site has failed.
         }
       }

@@ -150,7 +150,8 @@ class SiteStateTest {
             east.getState().getLastSequence(),
             99),
         site.id(),
-        losesData);
+        losesData,
+        losesData ? Admission.BLOCKED : getMap().admission());
   }
 
   private void appendToBoth(ControlRecord record) {

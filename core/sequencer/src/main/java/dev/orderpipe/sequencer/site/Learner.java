@@ -8,6 +8,7 @@ import dev.orderpipe.control.state.SiteState;
 import dev.orderpipe.feed.exchange.FeedClient;
 import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.io.Environment;
+import dev.orderpipe.protocol.site.Admission;
 import dev.orderpipe.protocol.site.SiteMap;
 import dev.orderpipe.protocol.site.SiteRole;
 import dev.orderpipe.protocol.site.Timeline;
@@ -174,8 +175,15 @@ public final class Learner implements LogAppender {
             map.timeline().id(),
             stamper.getState().getLastSequence(),
             stamper.getState().getLastTimestampMicros());
+    Admission admission = map.admission();
+    if (stamper.getState().getSites().isRestored()) {
+      admission = admission.restrictAfterRestore();
+    } else if (!isSwitchover) {
+      admission = Admission.BLOCKED;
+    }
     stamper.stampRecord(
-        new TimelineStarted(timeline, agent.getSiteId(), /* losesData= */ !isSwitchover));
+        new TimelineStarted(
+            timeline, agent.getSiteId(), /* losesData= */ !isSwitchover, admission));
     return true;
   }
 

@@ -73,8 +73,8 @@ public final class SitePolicy implements Policy {
       case SEAL ->
           isStandbyReady(map, lastSequence) ? new SiteSealed(SiteMap.SEALED_FOR_STANDBY) : null;
       case ADMIT_OPERATORS ->
-          map.admission() == Admission.BLOCKED
-              ? new AdmissionChanged(Admission.OPERATORS_ONLY)
+          map.admission().blocksOperators()
+              ? new AdmissionChanged(map.admission().admitOperators())
               : null;
       case ADMIT_ALL ->
           map.admission() == Admission.OPEN ? null : new AdmissionChanged(Admission.OPEN);

@@ -191,15 +191,15 @@ final class IdentityRules {
   private boolean isBlocked(PlannedRecord record) {
     Admission admission = state.getAdmission();
     if (admission == Admission.OPEN
-        || (admission == Admission.OPERATORS_ONLY && !Sessions.isGateway(record.sessionId))) {
+        || (!admission.blocksOperators() && !Sessions.isGateway(record.sessionId))) {
       return false;
     }
     RecordType type =
         RecordType.fromCode(
             BatchLayout.getRecordType(output.getPlannedBuffer(), record.outputOffset));
-    return type == RecordType.NEW_ORDER
-        || type == RecordType.NEW_REPLACE
-        || type == RecordType.NEW_WITHDRAWAL;
+    return type == RecordType.NEW_WITHDRAWAL
+        || (admission.blocksOrders()
+            && (type == RecordType.NEW_ORDER || type == RecordType.NEW_REPLACE));
   }
 
   private void answerRepeatedKey(PlannedRecord record, FoundEntry original) {

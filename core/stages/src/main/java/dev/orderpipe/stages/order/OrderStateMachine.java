@@ -191,11 +191,10 @@ public final class OrderStateMachine implements StateMachine {
       case UNDATED_ID_LIMIT ->
           state.setMaxUndatedIds(
               buffer.getLong(offset + UndatedIdLimitDecoder.maxUndatedIdsEncodingOffset()));
-      case TIMELINE_STARTED -> {
-        if (buffer.getByte(offset + TimelineStartedDecoder.losesDataEncodingOffset()) != 0) {
-          state.setAdmission(Admission.BLOCKED);
-        }
-      }
+      case TIMELINE_STARTED ->
+          state.setAdmission(
+              Admission.fromCode(
+                  buffer.getByte(offset + TimelineStartedDecoder.admissionEncodingOffset())));
       case ADMISSION_CHANGED ->
           state.setAdmission(
               Admission.fromCode(

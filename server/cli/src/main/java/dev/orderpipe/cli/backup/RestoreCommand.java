@@ -49,8 +49,7 @@ public final class RestoreCommand implements Callable<Integer> {
     output.println(
         "Give each machine and gateway the new cluster.toml and keys, then run: orderpipe up "
             + directory);
-    output.println(
-        "New orders and withdrawals are then blocked until: orderpipe reconcile " + directory);
+    output.println("New withdrawals are then blocked until: orderpipe reconcile " + directory);
     return 0;
   }
 }

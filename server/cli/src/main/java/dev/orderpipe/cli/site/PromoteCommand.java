@@ -1,6 +1,5 @@
 package dev.orderpipe.cli.site;
 
-import dev.orderpipe.protocol.site.Admission;
 import dev.orderpipe.protocol.site.Timeline;
 import dev.orderpipe.protocol.slot.SiteMessage.Status;
 import dev.orderpipe.supervisor.operator.SiteProcedures;
@@ -55,7 +54,7 @@ public final class PromoteCommand implements Callable<Integer> {
     }
     Path path = site.cluster().directory().path();
     output.println(path + " is the primary.");
-    if (statuses.stream().anyMatch(status -> status.map().admission() != Admission.OPEN)) {
+    if (statuses.stream().anyMatch(status -> status.map().admission().blocksOrders())) {
       output.println(
           "Later decisions of the old primary are lost. New orders and withdrawals are blocked"
               + " until: orderpipe reconcile "

@@ -12,7 +12,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "reconcile",
     description =
-        "Lift the block on new orders and withdrawals that follows 'promote' or 'restore'.")
+        "Lift the block on withdrawals after 'restore', and on orders too after 'promote'.")
 public final class ReconcileCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private SiteOptions primary;

@@ -82,7 +82,7 @@ public final class SiteOperation implements Agent {
 
     public static Plan admitOperators() {
       return new Plan(
-          Action.ADMIT_OPERATORS, status -> status.map().admission() != Admission.BLOCKED);
+          Action.ADMIT_OPERATORS, status -> !status.map().admission().blocksOperators());
     }
 
     public static Plan admitAll() {

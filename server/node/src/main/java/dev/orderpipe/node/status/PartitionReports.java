@@ -8,7 +8,6 @@ import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.config.ResourceLimits;
-import dev.orderpipe.protocol.site.Admission;
 import dev.orderpipe.protocol.site.SiteRole;
 import dev.orderpipe.replica.ReplicaService;
 import java.time.Duration;
@@ -132,7 +131,7 @@ final class PartitionReports {
       return ServiceState.LAG_LIMIT;
     } else if (assessment.lowDisk()) {
       return ServiceState.LOW_DISK;
-    } else if (site.admission() != Admission.OPEN) {
+    } else if (site.admission().blocksOrders()) {
       return ServiceState.RECONCILING;
     } else if (getMetric(Role.RISK, SummaryMetrics.FIRM_KILL_SWITCH) != 0) {
       return ServiceState.HALTED;

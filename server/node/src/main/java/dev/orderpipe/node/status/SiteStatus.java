@@ -64,6 +64,9 @@ public record SiteStatus(
         && (role == SiteRole.PRIMARY || role == SiteRole.STANDBY)) {
       warnings.add("a promotion would lose the decisions of up to " + formatLag());
     }
+    if (admission != Admission.OPEN && !admission.blocksOrders()) {
+      warnings.add("after the restore, new withdrawals are refused until 'orderpipe reconcile'");
+    }
     return warnings;
   }
 

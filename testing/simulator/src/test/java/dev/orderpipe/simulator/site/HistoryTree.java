@@ -166,6 +166,7 @@ final class HistoryTree {
           .as("a switchover is the only one that follows its seal")
           .isTrue();
       admission = started.losesData() ? Admission.BLOCKED : admission;
+      assertThat(started.admission()).isEqualTo(admission);
     } else {
       assertThat(siteId)
           .as("a standby's log is a prefix of the primary's")

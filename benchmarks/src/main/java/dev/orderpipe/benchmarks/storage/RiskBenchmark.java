@@ -98,7 +98,7 @@ public final class RiskBenchmark implements Agent, Callable<Integer> {
       TimedStage risk =
           new TimedStage(
               Role.RISK, RiskStateMachine.load(environment, store, List.of()), transport);
-      runBatches(environment, risk, new TimedStage(Role.REPLY, reply, transport));
+      runBatches(environment, store, risk, new TimedStage(Role.REPLY, reply, transport));
       long startNs = System.nanoTime();
       RiskStateMachine.load(environment, store, risk.snapshot);
       System.out.printf("risk_load_ms=%d%n", (System.nanoTime() - startNs) / 1_000_000);
@@ -106,7 +106,7 @@ public final class RiskBenchmark implements Agent, Callable<Integer> {
     return 0;
   }
 
-  private void runBatches(SystemEnvironment environment, TimedStage risk, TimedStage reply)
+  private void runBatches(SystemEnvironment environment, FileStore store, TimedStage risk, TimedStage reply)
       throws IOException {
     ForwardedTraffic traffic =
         isBrokerage
@@ -134,9 +134,11 @@ public final class RiskBenchmark implements Agent, Callable<Integer> {
           environment.runCycle(this);
         }
         if (timedCount < checkpointCount) {
+          stage.snapshot.forEach(store::unpin);
           stage.startSnapshot();
         }
       }
+      store.deleteUnreferenced(List.of());
     }
   }
 

@@ -106,7 +106,8 @@ public final class RiskBenchmark implements Agent, Callable<Integer> {
     return 0;
   }
 
-  private void runBatches(SystemEnvironment environment, FileStore store, TimedStage risk, TimedStage reply)
+  private void runBatches(
+      SystemEnvironment environment, FileStore store, TimedStage risk, TimedStage reply)
       throws IOException {
     ForwardedTraffic traffic =
         isBrokerage

@@ -336,14 +336,31 @@ final class IdentityRules {
       int keyLow,
       int[] days,
       KeyColumns permanentKeys) {
+    if (day == PERMANENT_TABLE || record.isPossibleResend) {
+      addKeyToAllDates(record, day, keyHigh, keyLow, days, permanentKeys);
+      return;
+    }
+    int index = 0;
+    while (index < days.length && days[index] != day) {
+      index++;
+    }
+    if (index < days.length) {
+      dateKeys[index].addKey(keyHigh, keyLow, record.sessionId);
+    }
+  }
+
+  private void addKeyToAllDates(
+      PlannedRecord record,
+      int day,
+      long keyHigh,
+      int keyLow,
+      int[] days,
+      KeyColumns permanentKeys) {
     if (day == PERMANENT_TABLE) {
       permanentKeys.addKey(keyHigh, keyLow, record.sessionId);
     }
-    boolean searchesAllDates = day == PERMANENT_TABLE || record.isPossibleResend;
     for (int i = 0; i < days.length; i++) {
-      if (searchesAllDates || days[i] == day) {
-        dateKeys[i].addKey(keyHigh, keyLow, record.sessionId);
-      }
+      dateKeys[i].addKey(keyHigh, keyLow, record.sessionId);
     }
   }
 

@@ -1,4 +1,4 @@
-# Huge pages for the heap and the index's ring
+# Huge pages and inlining in the stages
 
 ## Problem
 
@@ -20,7 +20,8 @@ Figures are ns per request on such a busy core, for consecutive 4,000,000 reques
 | **The same with `MADV_COLLAPSE`** | 458, 483 | 465, 522 | 72, 75 |
 
 `MADV_COLLAPSE` ignores `shmem_enabled`, so it needs no setting of the machine. A thread that touches a page waits while it is copied. So only risk replicas do it,
-at different times and with a pause after each page. That wait was not measured in a cluster.
+at different times and with a pause after each page. In a C probe on a busy machine, a call took 2.3 ms at the median and 9 ms at the p99, also if the
+new page had just been faulted in. In one cluster's first second, two risk replicas were blocked for 8 and 17 ms, perhaps by this.
 
 The index's ring of 108 MB is off the heap, and had small pages too. Huge ones took the order stage from 501, 447 and 473 to 486, 437 and 463 ns, and the index writer
 from 205 to 196. Its first 4 MiB keep small pages, so that a small table stays small.
@@ -39,3 +40,16 @@ Each row is relative to the unchanged build beside it.
 | A fast path for the keys of the latest date | -2.5% | | A second statement of the rule |
 | C1 only: `C1MaxInlineSize=100`, with larger trivial and stack limits | +6% | | |
 | C1 only: that forced inlining | +22% | | |
+
+## Inlining
+
+Nodes inline hot methods of up to 100 bytes of bytecode, and `PrintInlining` showed several just above that on the order stage's path.
+
+| Change | Order |
+|---|--:|
+| The rare halves of `RecentEntries.findEntry` and `answerMigratedRequest` become methods | -3% |
+| `decodeNumbers` and `decodeSymbol` are split | -2.3% |
+| `addKey` leaves undated requests and resends to another method | -1.7% |
+| `hashRequest` is split; not kept | -1.2% |
+
+The default limits would still gain 8%. The index writer also opened a descriptor for each write-back, in interpreted code: keeping one took it from 180 to 170 ns.

@@ -173,3 +173,5 @@ saturated machine from a busy compiler.
 **The rate does,** and all four nodes see the same one. From 700,000 requests/s on, every thread but the order replica's is promoted, until 2 s after the last such sample of 0.2 s.
 On a machine that saturates below that rate, the risk replica and the workers are still promoted by their waits. A promoted sequencer also omits the audit record's compression,
 which took 150 of a saturated machine's 2,650 ns per request, and stores 34 instead of 24 bytes meanwhile.
+
+In one run each on that Xeon, with a broker's rules and offered 1,700,000/s, promotion by the rate decided 1,310,000/s, and the version before it 1,160,000/s.

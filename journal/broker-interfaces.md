@@ -57,4 +57,4 @@ overloaded by other work, so the times are several times those of a quiet one.
 
 The second figures are with `CsvWriter` instead of Commons CSV, and a test of the first letters before each spreadsheet pattern. Those
 were 27% and 30% of the main thread's samples, but the CPU time, which includes the compiler's, fell only by 13%. They were not timed
-apart. The lists are bound by the cluster's page of 255 bytes.
+apart. The lists are bound by the cluster's page of 255 bytes, which has since been packed to hold 9 orders instead of 3.

@@ -1,8 +1,13 @@
 package dev.orderpipe.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.orderpipe.subscriber.FeedEvent;
+import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a header, and one line for each event. */
@@ -11,11 +16,14 @@ final class CsvRowWriter implements RowWriter {
   private final SpreadsheetText spreadsheet = new SpreadsheetText();
   private final RowValues row = new RowValues();
 
-  private final CsvWriter writer;
+  /** A writer takes a lock for each of a row's many small writes. */
+  private final StringBuilder line = new StringBuilder();
+
+  private final Writer writer;
 
   CsvRowWriter(OutputStream output) throws IOException {
-    writer = new CsvWriter(output);
-    writer.writeRow(AuditColumn.ALL.toArray());
+    writer = new BufferedWriter(new OutputStreamWriter(output, UTF_8));
+    Exports.CSV_FORMAT.printRecord(writer, AuditColumn.ALL.toArray());
   }
 
   @Override
@@ -29,7 +37,9 @@ final class CsvRowWriter implements RowWriter {
         values[index] = spreadsheet.protectAccountName(name);
       }
     }
-    writer.writeRow(values);
+    line.setLength(0);
+    Exports.CSV_FORMAT.printRecord(line, values);
+    writer.append(line);
   }
 
   @Override

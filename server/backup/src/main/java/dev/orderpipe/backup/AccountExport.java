@@ -1,6 +1,5 @@
 package dev.orderpipe.backup;
 
-import dev.orderpipe.audit.CsvWriter;
 import dev.orderpipe.audit.Exports;
 import dev.orderpipe.audit.OfflineStage;
 import dev.orderpipe.control.state.RestorePoint;
@@ -17,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.commons.csv.CSVPrinter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +28,11 @@ public final class AccountExport {
   public record Summary(int partition, long sequence, long accountCount) {}
 
   private final Cluster cluster;
-  private final CsvWriter accountOutput;
-  private final @Nullable CsvWriter positionOutput;
+  private final CSVPrinter accountOutput;
+  private final @Nullable CSVPrinter positionOutput;
 
   private AccountExport(
-      Cluster cluster, CsvWriter accountOutput, @Nullable CsvWriter positionOutput) {
+      Cluster cluster, CSVPrinter accountOutput, @Nullable CSVPrinter positionOutput) {
     this.cluster = cluster;
     this.accountOutput = accountOutput;
     this.positionOutput = positionOutput;
@@ -47,10 +47,10 @@ public final class AccountExport {
     try {
       Path rows = workDirectory.resolve("accounts.csv");
       Path positionRows = workDirectory.resolve("positions.csv");
-      try (CsvWriter accounts = new CsvWriter(Files.newOutputStream(rows));
-          CsvWriter positions = new CsvWriter(Files.newOutputStream(positionRows))) {
-        accounts.writeRow(AccountRows.ACCOUNT_HEADER.toArray());
-        positions.writeRow(AccountRows.POSITION_HEADER.toArray());
+      try (CSVPrinter accounts = Exports.CSV_FORMAT.print(Files.newBufferedWriter(rows));
+          CSVPrinter positions = Exports.CSV_FORMAT.print(Files.newBufferedWriter(positionRows))) {
+        accounts.printRecord(AccountRows.ACCOUNT_HEADER);
+        positions.printRecord(AccountRows.POSITION_HEADER);
         AccountExport export =
             new AccountExport(cluster, accounts, positionFile == null ? null : positions);
         for (int partition = 0; partition < requiredSequences.size(); partition++) {

@@ -1,6 +1,5 @@
 package dev.orderpipe.backup;
 
-import dev.orderpipe.audit.CsvWriter;
 import dev.orderpipe.audit.SpreadsheetText;
 import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Money;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.apache.commons.csv.CSVPrinter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,12 +56,12 @@ final class AccountRows implements AccountVisitor {
   private final SpreadsheetText spreadsheet = new SpreadsheetText();
   private final int partition;
   private final long sequence;
-  private final CsvWriter accountOutput;
-  private final @Nullable CsvWriter positionOutput;
+  private final CSVPrinter accountOutput;
+  private final @Nullable CSVPrinter positionOutput;
   private State lastState = UNUSED;
 
   AccountRows(
-      int partition, long sequence, CsvWriter accountOutput, @Nullable CsvWriter positionOutput) {
+      int partition, long sequence, CSVPrinter accountOutput, @Nullable CSVPrinter positionOutput) {
     this.partition = partition;
     this.sequence = sequence;
     this.accountOutput = accountOutput;
@@ -114,7 +114,7 @@ final class AccountRows implements AccountVisitor {
   }
 
   private void writeAccount(String account, State state) throws IOException {
-    accountOutput.writeRow(
+    accountOutput.printRecord(
         account,
         Money.format(state.balance),
         Money.format(state.exposure),
@@ -129,7 +129,7 @@ final class AccountRows implements AccountVisitor {
     }
     state.positions.sort(Comparator.comparing(Position::symbol).thenComparing(Position::isShort));
     for (Position position : state.positions) {
-      positionOutput.writeRow(
+      positionOutput.printRecord(
           account,
           spreadsheet.protectText(position.symbol),
           position.isShort ? "sell_short" : "buy",

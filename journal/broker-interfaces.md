@@ -55,6 +55,6 @@ overloaded by other work, so the times are several times those of a quiet one.
 | `audit` of 975,000 rows, CPU seconds | | 10.0, 10.1, 10.9; then 9.3, 8.2, 9.5 |
 | `accounts` with 405,000 positions, CPU seconds | | 7.7, 7.7, 8.7; then 7.1, 5.7, 7.7 |
 
-The second figures are with `CsvWriter` instead of Commons CSV, and a test of the first letters before each spreadsheet pattern. Those
-were 27% and 30% of the main thread's samples, but the CPU time, which includes the compiler's, fell only by 13%. They were not timed
-apart. The lists are bound by the cluster's page of 255 bytes, which has since been packed to hold 9 orders instead of 3.
+The second figures are with a CSV writer of our own, and a test of the first letters before each spreadsheet pattern. Commons CSV and the
+patterns were 27% and 30% of the main thread's samples, but the CPU time, which includes the compiler's, fell only by 13%. They were not timed
+apart. That is too little to give up a library, so only the test stays. The lists are bound by the cluster's page of 255 bytes, which has since been packed to hold 9 orders instead of 3.

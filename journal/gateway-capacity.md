@@ -17,7 +17,7 @@ there. Two cores have 20 us per request at 100,000/s, so both must be used, and 
 |---|---|
 | Sessions sharded over event loops | Every request and result crosses a thread anyway, because there is one cluster session. A reconnect must also move its socket to its session's loop |
 | Netty's loops beside the polling thread | On 2 cores either one loop makes all system calls, which fills its core, or three busy threads wait for time slices of 3 ms |
-| All logic on the polling thread, and the system calls divided by weight | Chosen. The polling thread has a ninth of the sockets on 2 cores. The first socket is its own, so a single session has no hand-off |
+| All logic on the polling thread, and the system calls divided by weight | Chosen at first; see the last section. The polling thread has a ninth of the sockets on 2 cores. The first socket is its own, so a single session has no hand-off |
 
 The first two were not built. Sessions, stores, the quota and the order layer need no locks.
 
@@ -79,3 +79,41 @@ The rates are reached, but not the p99s. What stands in the way:
   grow during a run, on the polling thread and on the disk that the cluster syncs. Locally a growth step took 30 to 66 us on average
   and up to 6.7 ms. This cause is unproven: test it with `--fix-store` on tmpfs, and then grow the stores on another thread.
 - HTTP takes 37 us per request, of which the bare Netty server takes 18.
+
+## The profile, and one thread per session
+
+`perf` recorded the scheduler's switches and CPU samples of both cores at 100,000/s, on a busy Xeon machine.
+
+- **The store was a wrong guess.** The polling thread never blocked on it, and its page faults and writes were 2% of the samples. With
+  the cluster on tmpfs, the p99 was 9.8 and 14 ms with the stores on the disk, and 14 and 16 ms with them on tmpfs.
+- With the cluster on the disk that other work also used, it was 52 to 148 ms. So the long stalls came from the cluster's disk.
+- Both threads were 86 to 90% busy. The compiler, the collector and the reload of the clients take a core for up to 8 ms, and at that
+  load the queue drains ten times as long. Blocking instead of spinning, short time slices and a lower priority for the compilers
+  showed no gain, but those runs had the disk's stalls.
+- The polling thread took 7 us per request in Java, which further cores could not share.
+
+So the first option above was built. A connection moves once, before its Logon is handled, to the thread that its SenderCompID
+selects. `FixWorker` has the sessions, stores and quota of one thread, and `PipelineChannel` passes requests and results.
+
+| Machine | Load | Build | p50 | p99 |
+|---|---|---|---|---|
+| Xeon, busy; servers of 2 cores on tmpfs | fix:1000:100000:2 | Before | 1.1; 1.3 | 19; 25 |
+| | | After | 1.0; 2.0 | 11; 17 |
+| | | After, serial collector | 0.7; 3.0; 2.0 | 9.7; 27; 9.4 |
+| | fix:1000:170000:4 | After, serial collector | 0.6 | 4.9 |
+| | http:1000:50000:2 | ZGC, and serial collector | 3.0, and 2.4 | 15, and 14 |
+| EPYC, quiet | fix:1000:100000:2 | After | 8.7; 2.5 | 109; 24 |
+| | | After, serial collector | 1.1; 1.6 | 4.7; 22 |
+| | fix:1000:170000:4 | After | 6.5; 1.4 | 65; 8.8 |
+| | | After, serial collector | 1.4; 1.7 | 14; 9.0 |
+| | http:1000:50000:2 | After | 2.9; 2.0 | 17; 13 |
+| | | After, serial collector | 3.6; 3.6 | 28; 15 |
+
+The serial collector also had compact headers and huge pages. All ZGC runs had no proactive collections. `perf` disturbed the first
+Xeon runs and the last serial one. The EPYC's CPUs waited 1.7 and 0.25 s for their host, and the old build was not run beside them. Its HTTP runs also
+have responses that are encoded in one buffer, and a reused `Request`; those were not timed alone.
+
+Four cores now share the work, but two gain nothing clear. The serial collector may help FIX and harm HTTP, which two runs do not settle.
+What stands in the way is the CPU time: of each thread's samples, half are in the kernel, and the rest is flat, with no method above 3%.
+Untried: batching the system calls with io_uring, running HTTP on the FIX threads instead of three busy threads on two cores, and a
+profile on the EPYC, where two of its CPUs may be one physical core.

@@ -3,10 +3,15 @@
 Each file records one decision, with the options tried and their numbers. A later file can supersede an earlier one; [the docs](../docs/architecture.md) describe the product.
 
 - [A batch always fits one datagram](batch-per-datagram.md)
+- [A broker's requests through FIX, HTTP, the audit and the router](broker-interfaces.md)
+- [A broker's rules in the risk stage](broker-rules.md)
 - [A core for each node of a small server](own-core.md)
 - [A leader that is slow but alive](slow-leader.md)
 - [A request's key is a function of its bytes](request-identity-by-date.md)
 - [A sequencer that is reverted together with its proof](reverted-sequencer.md)
+- [A standby site is a whole partition that copies the log](standby-learners.md)
+- [Account names and six decimals in one `long`](names-and-fractions.md)
+- [Admission under overload](admission.md)
 - [Aeron Cluster as the peer](aeron-peer.md)
 - [Assumed days and unchecked report fields](assumed-days.md)
 - [Assumptions about Linux, the JDK and QuickFIX/J](platform-assumptions.md)
@@ -19,6 +24,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [Clients, undated requests and the record format](request-identity.md)
 - [Compilation and start-up in a restart](restart-compilation.md)
 - [Compression between machines](compression.md)
+- [Copying the log over a long, lossy link](standby-link.md)
 - [Dates from logged boundaries](dates.md)
 - [Do the regression tests detect the faults of `4346c72`?](regression-tests.md)
 - [End-to-end latency: roofline, attempts and what remains](latency.md)
@@ -30,11 +36,13 @@ Each file records one decision, with the options tried and their numbers. A late
 - [Failures that other systems shipped: the replica runtime](known-failures-replica.md)
 - [Fault runs of earlier builds](fault-runs.md)
 - [Fault scenarios on real processes](fault-scenarios.md)
+- [Fewer datagrams for many gateways and partitions](reply-merging.md)
 - [Finding and closing open orders](open-orders.md)
 - [Fuzzing](fuzzing.md)
 - [Gateway traffic: requests and replies](reply-path.md)
 - [How background writers share the disk with the log](background-sync-interval.md)
 - [How the log is written](log-storage.md)
+- [Huge pages and inlining in the stages](huge-pages.md)
 - [Incremental snapshots of the risk tables](incremental-snapshots.md)
 - [JVM options and warm-up](jvm-options.md)
 - [Keeping heap commits off the polling threads](heap-commits.md)
@@ -47,6 +55,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [Nodes on one or two cores](small-nodes.md)
 - [One datagram for all sessions of a thread](shared-datagrams.md)
 - [One layout for all requests](request-records.md)
+- [One process with a gateway ID always survives](gateway-epoch.md)
 - [One sequencer group, not one per stage](one-sequencer-group.md)
 - [One tuning profile](tuning-profiles.md)
 - [Open orders on the new identity rule](order-expiry.md)
@@ -75,6 +84,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [The cost of a request in the stages](stage-costs.md)
 - [The data path on three small servers](data-path.md)
 - [The deterministic simulator](simulator.md)
+- [The fixed cost of a node and of a round](fixed-costs.md)
 - [The gateway library](gateway-library.md)
 - [The gateway's capacity](gateway-capacity.md)
 - [The independent check](independent-check.md)
@@ -82,6 +92,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [The link between groups](link-protocol.md)
 - [The live path of the feed](live-feed.md)
 - [The load generator and the checker](load-generator.md)
+- [The model of the trading rules](trading-model.md)
 - [The order stage, a batch at a time](order-stage-batches.md)
 - [The pace of the rounds](round-pacing.md)
 - [The protocol of the replicated log](log-protocol.md)

@@ -45,7 +45,7 @@ A restore blocks only withdrawals: one that is paid twice cannot be recalled, an
 
 The standby reads the feed, so the audit record covers two trading days. A jump to a newer snapshot was not built. It would leave a gap
 in the standby's audit record, a disaster during the jump would find no usable state, and replacing a replicated log needs an agreement of its own.
-The cost is the time: at the measured 820,000/s, an hour at 400,000/s takes about another hour ([the link](standby-link.md)).
+The cost is the time: at the measured 720,000/s, an hour at 400,000/s takes about 75 minutes ([the link](standby-link.md)).
 
 ## Timelines do not replace the audit's proof
 

@@ -39,4 +39,17 @@ the first fetcher, with 12 connections, and the same link.
 Because of that slow switchover, a gateway now holds requests for up to 2 s during a seal, and the primary seals only after the standby
 has passed the last `CheckpointStable`.
 
-**Not measured:** 2,000,000/s, and the standby's cost in the primary's p99. Two sites at that rate need more than this machine's 32 cores.
+Commit 4a6af8e0, with 24 connections, ran once on an idle machine with 32 cores:
+`run-standby 6 4 400000 10 'alone catch-up follow switchover switchover follow alone'`. No step refused a request, and every verdict passed.
+
+| Step | Primary's p99 | Result |
+|---|---|---|
+| alone | 5.4 ms | |
+| catch-up | | 2,688,328 records in 3.7 s, or 720,000/s |
+| follow | 3.5 ms | The lag peaked at 0.84 s |
+| switchover | 436 ms | The longest request took 0.50 s |
+| switchover back | 883 ms | The longest request took 0.94 s |
+| follow | 138 ms | The lag began at 3.2 s, peaked at 4.2 s, and was under 0.9 s after 7 s. The cause of this lag and p99 is unknown |
+| alone | 2.0 ms | |
+
+**Not shown:** 2,000,000/s, which needs more than 32 cores for two sites, and a cost under 10% of the p99, which varies more than that without a standby.

@@ -73,6 +73,26 @@ class FailoverTimeTest extends GroupScenario {
     assertThat(group.getLeader()).isSameAs(leader);
   }
 
+  @Test
+  void resumedLeaderStartsNoViewFromTheSuspicionsThatWaitedInItsSocket() {
+    leader.process.pause();
+    long oldView = leader.log.getView();
+    // Its socket is full before the statuses of the next view.
+    group.network.setFilter(
+        (_, target, _) ->
+            !target.equals(leader.name)
+                || second.log.getView() == oldView
+                || third.log.getView() == oldView);
+    group.runUntil(second.log::isLeader);
+    group.runForMillis(2000);
+    leader.process.resume();
+    group.runForMillis(5);
+    group.network.setFilter((_, _, _) -> true);
+
+    assertGroupCommits();
+    assertThat(second.log.getView()).isEqualTo(oldView + 1);
+  }
+
   private Duration measureFailoverAfterMtuFault(TestMember faulty) {
     long lastIndex = group.history.getLastIndex();
     group.network.setMaxDatagramBytes(faulty.name, TestGroup.MAX_PAYLOAD_BYTES);

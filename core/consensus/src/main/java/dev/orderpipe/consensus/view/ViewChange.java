@@ -120,8 +120,10 @@ public final class ViewChange {
     return progressTimer.isExpired() ? "the view was not established within the timeout" : null;
   }
 
+  /** A resumed leader would select an outdated next view from the statuses that waited for it. */
   private boolean isSuspecting(MemberStatus peer) {
-    return peer.isSuspecting(view.getNumber()) && members.isResponsive(peer);
+    return peer.isSuspecting(view.getNumber())
+        && (view.isLeaderSlot() ? members.isInContact(peer) : members.isResponsive(peer));
   }
 
   private List<MemberStatus> listPossibleVoters() {

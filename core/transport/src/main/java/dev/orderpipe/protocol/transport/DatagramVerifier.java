@@ -21,6 +21,10 @@ final class DatagramVerifier {
     sources = new InboundStreams[identity.getPeerCount()];
   }
 
+  OverflowFilter getOverflows() {
+    return overflows;
+  }
+
   GatewayRanges getRanges() {
     return tags.getRanges();
   }

@@ -55,7 +55,9 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
 
   int poll(MessageHandler handler) {
     this.handler = handler;
-    return socket.receive(this, MAX_DATAGRAMS_PER_POLL);
+    int datagramCount = socket.receive(this, MAX_DATAGRAMS_PER_POLL);
+    verifier.getOverflows().setBacklog(datagramCount >= MAX_DATAGRAMS_PER_POLL);
+    return datagramCount;
   }
 
   @Override

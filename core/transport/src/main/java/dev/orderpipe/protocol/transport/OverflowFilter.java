@@ -17,9 +17,15 @@ final class OverflowFilter {
   private int unmatchedCount;
   private long sampleTimeNs;
   private long expiryNs;
+  private boolean hasBacklog;
 
   OverflowFilter(DatagramSocket socket) {
     this.socket = socket;
+  }
+
+  /** The gap of an overflow lies behind the whole backlog, so nothing expires while one remains. */
+  void setBacklog(boolean hasBacklog) {
+    this.hasBacklog = hasBacklog;
   }
 
   /** Takes the losses that one datagram revealed, and returns those that no overflow explains. */
@@ -35,7 +41,9 @@ final class OverflowFilter {
 
   private void sampleSocket(long nowNs) {
     sampleTimeNs = nowNs;
-    if (nowNs >= expiryNs) {
+    if (hasBacklog) {
+      expiryNs = nowNs + RETENTION_NS;
+    } else if (nowNs >= expiryNs) {
       unmatchedCount = 0;
     }
     int newCount = socket.getOverflowCount() - overflowCount;

@@ -10,6 +10,7 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.transport.TestEndpoint.Message;
 import dev.orderpipe.simulatedio.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,21 @@ class TransportTest {
       simulation.runFor(Duration.ofMillis(1));
     }
     assertThat(risk.transport.getLostCount(ORDER)).isEqualTo(1);
+  }
+
+  /** The receiver reads 64 datagrams every 100 ms, and so reaches the gap after a second. */
+  @Test
+  void attributesAGapToAnOverflowHoweverLongTheBacklogBeforeItTakes() {
+    risk.socket.overflowCount = 2;
+    for (int poll = 0; poll < 15; poll++) {
+      List<byte[]> datagrams = new ArrayList<>();
+      for (int i = 0; i < (poll == 10 ? 66 : 64); i++) {
+        datagrams.add(order.createDatagram(RISK, TYPE));
+      }
+      risk.receive(datagrams.subList(datagrams.size() - 64, datagrams.size()));
+      simulation.runFor(Duration.ofMillis(100));
+    }
+    assertThat(risk.transport.getLostCount(ORDER)).isZero();
   }
 
   @ParameterizedTest

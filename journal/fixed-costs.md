@@ -37,6 +37,20 @@ The idle limits are the log's status every 50 ms and a report every 100 ms. An e
 The profile was flat, apart from SHA-256 at 16%. A wake-up took 60 to 130 us whatever it did, because it runs hundreds of small methods with empty caches.
 So the count of wake-ups mattered more than any code.
 
+## Result
+
+Both builds ran side by side on the cores of one VM, and swapped cores between the three runs of 20 s. Nothing was refused, and every answer was checked.
+
+| `run-lan 3 1` | Build | p50, ms | p99, ms | Busy share of the cores |
+|---|---|---|---|---|
+| 1,300/s | `078302f7` | 8.2, 9.7, 8.0 | 36, 42, 34 | 41, 39, 37% |
+| | Now | 5.7, 6.8, 5.3 | 19, 35, 17 | 27, 25, 22% |
+| 150,000/s | `078302f7` | 25, 23, 20 | 323, 214, 197 | 89, 85, 90% |
+| | Now | 10.0, 10.3, 9.5 | 82, 50, 69 | 80, 69, 73% |
+
+One run of 16 partitions on `run-lan 3 4` at 400,000/s refused 999,572 requests in its first 10 s. From second 16 on, each second had a p99 of 23 to 36 ms.
+Two nodes were ejected for inbound loss. A test then showed a likely cause, which was fixed: the count of a socket's overflows expired before a starved node had read up to the gap.
+
 ## What each change gained by itself
 
 | Change | Gain |
@@ -47,8 +61,8 @@ So the count of wake-ups mattered more than any code.
 | `C1InlineStackLimit=30` | Up to a tenth of the polling threads' time, which is within the noise. Larger inlining limits took 45% more compilation |
 | Marks every 10 ms, and reports every 35 ms | A quarter of a follower's datagrams |
 | The supervisor polls less often with several nodes per core | From 1.6 to 0.5% of a core; it had grown with the nodes |
-| A checkpoint verifies only the index entries that it writes | That scan took 7% with four partitions per core. It now reads an eighth as much; not timed again |
-| Longer detection times with eight or more nodes per core | Leaders had been replaced for statuses that were 63 to 99 ms late. Not timed alone |
+| A checkpoint verifies only the index entries that it writes | That scan took 7% with four partitions per core. It now takes 2% |
+| Longer detection and ejection times with eight or more nodes per core | Leaders had been replaced for statuses that were 63 to 99 ms late. Four partitions on one-core servers then had 9 views and no ejection, against 34 and 2 |
 
 ## Waking up once per round
 
@@ -90,7 +104,7 @@ but nothing would reveal the next. For the start alone, the cache saves 12%. It 
 
 ## What stands in the way
 
-- **The first seconds with many partitions.** Each node needs about 0.4 s of compilation and as much interpretation when the load begins. Sixteen nodes per core take 10 s or more for that.
+- **The first seconds with many partitions.** Each node needs about 0.4 s of compilation and as much interpretation when the load begins. Sixteen nodes per core take 10 s for that.
 - **A request** takes about 4 us of a server under C1, and has no dominant method.
 - **A node's start** takes 0.7 to 1.3 CPU seconds, with a flat profile. The warm-up and the 20 s of `up` on larger servers are unchanged.
 - **Remote datagrams** rose by about 30% per second with the shorter rounds, by count. Where a tunnel makes them expensive, the round interval must adapt. That was only simulated.

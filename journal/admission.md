@@ -43,7 +43,7 @@ On entering it, the gateway refuses its queued requests, and then keeps half a w
 | A bounded window keeps the leader from looking slow | Its round trips were still 5 to 14 ms longer than its followers', and it handed over twice in 5 s. Gateways now report saturation, which suspends handovers |
 | The standard traffic can show that cancels pass | 45% of it are cancels, also of refused orders, which alone exceed the capacity at three times the load. `bench` no longer sends those |
 
-A load that creeps beyond the capacity is still refused only after `maxQueueDelay`.
+A load that creeps beyond the capacity is still refused only after `maxQueueDelay`. Until a gateway refuses, a saturated leader can still hand over.
 
 ## Clients of one gateway
 

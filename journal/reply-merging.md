@@ -44,3 +44,16 @@ Gateways cost nothing there, so it shows the price of merging, and not its gain.
 | The same, all gateways on one socket | 0.74 | 0.22, 0.19, 0.19 | 0.04 | 3.18 | 13.1 | 20.6, 20.5, 20.7 |
 
 A gateway's datagrams fall from 3.3 to 1.9 per request. The fleet itself was not run again. A request that finds its session idle still leaves at once, in a datagram of its own.
+
+## 200 gateways
+
+`run-lan 3 4` at 400,000 requests/s, in runs of 4 or 5 s. The target of 3 ms is missed, and the hosts differ too much to state the gain.
+
+| Host | Merged: p50 / p99, ms | Not merged |
+|---|---|---|
+| Quiet, with 20 cores for the gateways; 10 and 16 sender threads | 2.8 / 5.3, 3.7 / 8.9 | Not run |
+| Contended, with 20 cores | 4.2 / 10.0 | 5.2 / 10.6 |
+| Shared with other work, with 4 cores | 1.8 / 5.3, 4.6 / 10.8 | 3.1 / 21.9, 2.8 / 6.8 |
+
+Without spinning, the reply thread took 42% of a core instead of 67% (one run each), and the leader's 65%. A gateway sends one datagram per round trip, so the slowest requests take two.
+Two datagrams per round trip gained nothing: 4.4 / 9.5 on the contended host, and 2.3 / 8.3 and 1.9 / 10.2 on the shared one.

@@ -99,6 +99,13 @@ fastest ones: it reported 4 ms for a jitter of 60, and now reports 35.
 
 10 ms for a kill would need a shorter heartbeat and a backlog that is served oldest first. Neither was built.
 
+Later, the margin's memory of a stall fell from 5 s to 1 s on dedicated cores. With the leader's whole machine paused, killed and paused, the longest delays had been 31, 34 and 45 ms.
+Paused twice and then killed, they were 37, 35 and 29, on another host and build. The logs showed the least margin, and an active view 15 ms after the last status. In the simulator, whose
+code costs nothing, the longest delay is 14.3 to 15.0 ms. So 15 to 20 ms pass after the view has started, which was not traced.
+
+A resumed leader also caused a second view change, which cost 23 and 25 ms. It read the peers' old suspicions, saw that neither received from it, and entered its own next view.
+It now ignores suspicions that do not name its new incarnation. Applying that to followers too blocked a view change while one disk was stalled.
+
 ## A paused follower
 
 Without one machine, every second's p99 was 4 to 7 ms instead of 2, in all six runs. The survivors' polling threads use no more

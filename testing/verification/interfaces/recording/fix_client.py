@@ -66,8 +66,9 @@ class FixClient(Client):
             day = request.order_day
             if is_accepted and not answer.duplicate:
                 day, sequence = state["trading_day"], answer.sequence
-            elif is_accepted and state.get("status") == "cancelled":
-                del state["status"]  # An expiry can have followed the cancel.
+            if is_accepted and state.get("status") == "cancelled":
+                # The acceptance proves it, while a query says closed after any later expiry.
+                del state["status"]
         elif answer.reason == "id_in_use":
             day = 0
         elif answer.reason in ("id_conflict", "possible_duplicate") or (

@@ -37,8 +37,6 @@ import picocli.CommandLine.Spec;
     name = "controls",
     description = "List the engaged kill switches, the limits and the settings.")
 public final class ControlsCommand implements Callable<Integer> {
-  private static final String ROW_FORMAT = "%-8s %-20s %-11s %12s %20s  %-10s  %s";
-
   @Spec private CommandSpec spec;
   @Mixin private DirectoryParameter directory;
 
@@ -118,7 +116,7 @@ public final class ControlsCommand implements Callable<Integer> {
   }
 
   private static void printRow(PrintWriter output, Object... cells) {
-    output.println(ROW_FORMAT.formatted(cells).stripTrailing());
+    output.println("%-8s %-20s %-11s %12s %20s  %-10s  %s".formatted(cells).stripTrailing());
   }
 
   /** The firm's {@code max_exposure} is the budget of each listed partition. */

@@ -1,5 +1,7 @@
 package dev.orderpipe.cli.traffic;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -92,7 +94,10 @@ public final class AccountCommand implements Callable<Integer> {
         .put("open_orders", result.getOpenOrderCount())
         .put("partition", result.getPartition())
         .put("sequence", result.getSequence())
-        .put("account_type", result.getAccountType().name().toLowerCase(Locale.ROOT))
-        .put("account_status", result.getAccountStatus().name().toLowerCase(Locale.ROOT));
+        .put(
+            "account_type", requireNonNull(result.getAccountType()).name().toLowerCase(Locale.ROOT))
+        .put(
+            "account_status",
+            requireNonNull(result.getAccountStatus()).name().toLowerCase(Locale.ROOT));
   }
 }

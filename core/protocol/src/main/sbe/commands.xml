@@ -87,7 +87,8 @@
     <data name="cause" id="5" type="Utf8"/>
   </sbe:message>
 
-  <!-- Adds or changes an instrument. A referencePrice of 0 leaves that unchanged. -->
+  <!-- Adds or changes an instrument. A referencePrice of 0, a null status, and a multiplier or
+       shortable of -1 each leave that value unchanged. -->
   <sbe:message name="Instrument" id="102">
     <field name="referencePrice" id="1" type="int64"/>
     <field name="multiplier" id="2" type="int32"/>

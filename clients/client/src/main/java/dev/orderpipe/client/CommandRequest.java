@@ -28,6 +28,7 @@ import dev.orderpipe.protocol.record.ResizeEncoder;
 import dev.orderpipe.protocol.record.ThrottleEncoder;
 import dev.orderpipe.protocol.record.VenueConfirmationEncoder;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** The methods of a {@link Request} for commands, which have no request ID. */
 public abstract sealed class CommandRequest extends RequestRecord permits Request {
@@ -213,27 +214,35 @@ public abstract sealed class CommandRequest extends RequestRecord permits Reques
 
   /**
    * Makes this an operator command that adds or changes an instrument in one partition. From the
-   * first one on, orders of other symbols are rejected.
+   * first one on, orders of other symbols are rejected. A new one is active, has the multiplier 1
+   * and is not shortable, unless the command sets those.
    *
+   * @param status null leaves it as it is
+   * @param multiplier may be {@link #UNCHANGED}
+   * @param isShortable null leaves it as it is
    * @param referencePrice see {@link Prices}; 0 leaves it as it is
    */
   public Request setInstrument(
       String symbol,
-      InstrumentStatus status,
+      @Nullable InstrumentStatus status,
       int multiplier,
-      boolean isShortable,
+      @Nullable Boolean isShortable,
       long referencePrice,
       String operator,
       String cause) {
     TextField name = symbolArgument.convertText(symbol);
-    checkRange("multiplier", multiplier, 1, Limits.MAX_MULTIPLIER);
+    if (multiplier != UNCHANGED) {
+      checkRange("multiplier", multiplier, 1, Limits.MAX_MULTIPLIER);
+    }
     if (referencePrice != 0) {
       Arguments.checkPrice("referencePrice", referencePrice);
     }
     Arguments.checkOperatorAndShortCause(operator, cause);
     InstrumentEncoder command = new InstrumentEncoder().wrap(record, BODY_OFFSET);
-    command.referencePrice(referencePrice).multiplier(multiplier).status(status);
-    command.shortable(Flags.encode(isShortable)).operator(operator).cause(cause);
+    command.referencePrice(referencePrice).multiplier(multiplier);
+    command.status(status == null ? InstrumentStatus.NULL_VAL : status);
+    command.shortable(isShortable == null ? (byte) UNCHANGED : Flags.encode(isShortable));
+    command.operator(operator).cause(cause);
     return finishRecord(
         RecordType.INSTRUMENT, name.encodeTo(record, command.limit()) - BODY_OFFSET, 0);
   }

@@ -9,6 +9,7 @@ import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.EndOfDayDecoder;
 import dev.orderpipe.protocol.record.ExposureLimitDecoder;
 import dev.orderpipe.protocol.record.InstrumentDecoder;
+import dev.orderpipe.protocol.record.InstrumentStatus;
 import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.protocol.record.KillSwitchClient;
 import dev.orderpipe.protocol.record.KillSwitchDecoder;
@@ -109,13 +110,17 @@ final class CommandFields {
     putOrigin(command.operator(), command.cause(), event);
     event.symbol = command.symbol();
     event.price = command.referencePrice();
-    event.setting =
-        "status="
-            + command.status().name().toLowerCase(Locale.ROOT)
-            + " multiplier="
-            + command.multiplier()
-            + " shortable="
-            + (command.shortable() != 0);
+    StringJoiner setting = new StringJoiner(" ");
+    if (command.status() != InstrumentStatus.NULL_VAL) {
+      setting.add("status=" + command.status().name().toLowerCase(Locale.ROOT));
+    }
+    if (command.multiplier() != UNCHANGED) {
+      setting.add("multiplier=" + command.multiplier());
+    }
+    if (command.shortable() != UNCHANGED) {
+      setting.add("shortable=" + (command.shortable() != 0));
+    }
+    event.setting = setting.toString();
   }
 
   static void putExposureLimit(BatchReader record, FeedEvent event) {

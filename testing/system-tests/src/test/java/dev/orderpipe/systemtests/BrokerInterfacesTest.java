@@ -144,6 +144,23 @@ class BrokerInterfacesTest {
             List.of("gateway_rejection", "gateway_rejected", version, "ann", "agency"));
   }
 
+  @Test
+  void anInstrumentFileKeepsTheValuesOfItsMissingColumns() throws Exception {
+    assertThat(loadOption(",status,multiplier,shortable", "2,halted,100,true"))
+        .containsExactly("2.0000", "halted", "100", "true");
+    assertThat(loadOption("", "3")).containsExactly("3.0000", "halted", "100", "true");
+    assertThat(loadOption(",status", ",")).containsExactly("3.0000", "active", "100", "true");
+    assertThat(cluster.runCommand("audit", "--format=jsonl").assertExitCode(0).output())
+        .contains("\"setting\":\"status=active\"");
+  }
+
+  @Test
+  void aLimitForAnUnopenedAccountNamesTheCause() throws Exception {
+    var result =
+        cluster.runCommand("order-limit", "--account=UNOPENED", "--max-quantity=1", "--cause=test");
+    assertThat(result.assertExitCode(1).errorOutput()).contains("must be opened first");
+  }
+
   /** It is the last, because it stops the cluster. */
   @Test
   @Order(Integer.MAX_VALUE)
@@ -261,6 +278,19 @@ class BrokerInterfacesTest {
     assertThat(Files.readString(positions))
         .contains(
             "\n5DB-10042-1,BRK/B,buy,19900,0.0000,0,", "\n5DB-10042-1,IBM,buy,250.5,0.0000,0,");
+  }
+
+  /** Loads one row for the symbol OPTION, and returns the properties that it then has. */
+  private List<String> loadOption(String optionalColumns, String cells) throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("option.csv"),
+            "symbol,reference_price" + optionalColumns + "\nOPTION," + cells);
+    cluster.runCommand("instruments", file.toString(), "--cause=test").assertExitCode(0);
+    JsonNode instrument = http.getJson("/v1/instruments/OPTION", 200);
+    return Stream.of("reference_price", "status", "multiplier", "shortable")
+        .map(name -> instrument.get(name).asText())
+        .toList();
   }
 
   private void openCashAccount(String name) throws Exception {

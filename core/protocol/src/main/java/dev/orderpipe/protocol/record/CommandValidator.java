@@ -102,9 +102,10 @@ final class CommandValidator {
   private boolean isValidInstrument(Buffer buffer, int offset) {
     instrument.wrap(buffer, offset, InstrumentDecoder.BLOCK_LENGTH, VERSION);
     return Prices.isValid(instrument.referencePrice())
-        && instrument.multiplier() >= 1
+        && (instrument.multiplier() >= 1 || instrument.multiplier() == Limits.UNSPECIFIED)
         && instrument.multiplier() <= Limits.MAX_MULTIPLIER
-        && instrument.statusRaw() <= InstrumentStatus.HALTED.value();
+        && (instrument.statusRaw() <= InstrumentStatus.HALTED.value()
+            || instrument.statusRaw() == InstrumentStatus.NULL_VAL.value());
   }
 
   private boolean isValidRejection(Buffer buffer, int offset) {

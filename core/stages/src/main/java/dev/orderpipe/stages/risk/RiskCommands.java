@@ -5,6 +5,7 @@ import static dev.orderpipe.stages.table.LongTable.ABSENT;
 import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
+import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.TextField;
 import dev.orderpipe.protocol.record.BatchReader;
@@ -12,6 +13,7 @@ import dev.orderpipe.protocol.record.ConfigureDecoder;
 import dev.orderpipe.protocol.record.DaysChangedDecoder;
 import dev.orderpipe.protocol.record.ExposureLimitDecoder;
 import dev.orderpipe.protocol.record.InstrumentDecoder;
+import dev.orderpipe.protocol.record.InstrumentStatus;
 import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.protocol.record.KillSwitchClient;
 import dev.orderpipe.protocol.record.KillSwitchDecoder;
@@ -119,8 +121,17 @@ final class RiskCommands {
     if (!selectSymbol(input, KillSwitchClient.getNameOffset(input))) {
       return Reason.TOO_MANY_INSTRUMENTS;
     }
-    state.instruments.setListing(
-        instrument.status(), instrument.multiplier(), instrument.shortable() != 0);
+    Instruments current = state.instruments;
+    current.setListing(
+        instrument.status() == InstrumentStatus.NULL_VAL
+            ? current.getStatus()
+            : instrument.status(),
+        instrument.multiplier() == Limits.UNSPECIFIED
+            ? current.getMultiplier()
+            : instrument.multiplier(),
+        instrument.shortable() == Limits.UNSPECIFIED
+            ? current.isShortable()
+            : instrument.shortable() != 0);
     if (instrument.referencePrice() != 0) {
       state.instruments.setPrice(instrument.referencePrice(), input.getTimestampMicros());
     }

@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The {@code end-of-day} command. */
-@Command(name = "end-of-day", description = "Expire the open orders. No date changes.")
+@Command(name = "end-of-day", description = "Expire the open day and ioc orders. No date changes.")
 public final class EndOfDayCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private DirectoryParameter directory;
@@ -66,7 +66,8 @@ public final class EndOfDayCommand implements Callable<Integer> {
 
   private static String describeAction(Action action) {
     return action == Action.EXPIRE
-        ? "The open orders have expired."
+        ? "The open orders have expired, except gtc orders. With venue confirmation, each stays"
+            + " reserved until the venue cancels it."
         : "Orders expired within the last hour, so newer ones stay open; --force expires them.";
   }
 }

@@ -85,6 +85,10 @@ final class ControlOptions {
   static void checkResults(List<Result> results) {
     List<Result> failures =
         results.stream().filter(result -> result.getOutcome() != Outcome.ACCEPTED).toList();
+    if (failures.stream().anyMatch(result -> result.getReason() == Reason.UNKNOWN_ACCOUNT)) {
+      throw CommandException.forFailure(
+          "--account does not exist (unknown_account). A named account must be opened first");
+    }
     if (!failures.isEmpty()) {
       throw CommandException.forFailure(
           "%d of %d partitions did not confirm the command, which is safe to repeat: %s"

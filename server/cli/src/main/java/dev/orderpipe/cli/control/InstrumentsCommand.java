@@ -30,7 +30,8 @@ import picocli.CommandLine.Spec;
     description = {
       "Add or update the instruments of a CSV file. Orders of unlisted symbols are then rejected.",
       "Its columns are symbol and reference_price, and optionally status (active, restricted or"
-          + " halted), multiplier and shortable. An empty price stays as it is."
+          + " halted), multiplier and shortable. An empty price, or a missing column, leaves"
+          + " that value as it is."
     })
 public final class InstrumentsCommand implements Callable<Integer> {
   /** Leaves most of each batch to the gateways. */

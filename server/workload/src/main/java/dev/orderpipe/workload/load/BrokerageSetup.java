@@ -2,6 +2,7 @@ package dev.orderpipe.workload.load;
 
 import dev.orderpipe.client.Request;
 import dev.orderpipe.protocol.AccountIds;
+import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.AccountType;
@@ -138,7 +139,7 @@ public final class BrokerageSetup {
             instrument.symbol(),
             instrument.status(),
             instrument.multiplier(),
-            instrument.isShortable());
+            Flags.encode(instrument.isShortable()));
         controls.setReferencePrice(
             instrument.symbol(), instrument.basePrice(), /* timeMicros= */ 0);
       }

@@ -59,13 +59,13 @@ public final class ModelControls {
 
   ModelControls() {}
 
-  public void listInstrument(
-      String name, InstrumentStatus status, int multiplier, boolean isShortable) {
+  /** A status of {@code NULL_VAL}, or a value of -1, leaves that property unchanged. */
+  public void listInstrument(String name, InstrumentStatus status, int multiplier, int shortable) {
     ModelSymbol symbol = getSymbol(name);
     symbol.isListed = true;
-    symbol.status = status;
-    symbol.multiplier = multiplier;
-    symbol.isShortable = isShortable;
+    symbol.status = status == InstrumentStatus.NULL_VAL ? symbol.status : status;
+    symbol.multiplier = multiplier == UNCHANGED ? symbol.multiplier : multiplier;
+    symbol.isShortable = shortable == UNCHANGED ? symbol.isShortable : shortable != 0;
     hasInstruments = true;
   }
 

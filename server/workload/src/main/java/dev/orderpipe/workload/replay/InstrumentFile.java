@@ -10,20 +10,22 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a CSV file of instruments, as a spreadsheet may have saved it. */
 public final class InstrumentFile {
   /**
-   * One row.
+   * One row. If the file lacks its column, {@code status} and {@code isShortable} are null, and
+   * {@code multiplier} is {@link Limits#UNSPECIFIED}.
    *
    * @param referencePrice see {@link Prices}; 0 if the cell is empty
    */
   public record Instrument(
       String symbol,
       long referencePrice,
-      InstrumentStatus status,
+      @Nullable InstrumentStatus status,
       int multiplier,
-      boolean isShortable) {}
+      @Nullable Boolean isShortable) {}
 
   private static final List<Column> COLUMNS =
       List.of(
@@ -86,11 +88,17 @@ public final class InstrumentFile {
         cells.isBlank(Column.REFERENCE_PRICE)
             ? 0
             : fields.parseNumber(Column.REFERENCE_PRICE, Money.DECIMALS, false, Prices::parse),
-        fields.parseOptionalKeyword(Column.STATUS, STATUSES),
-        cells.isBlank(Column.MULTIPLIER)
-            ? 1
-            : (int) cells.parseInteger(Column.MULTIPLIER, 1, Limits.MAX_MULTIPLIER),
-        parseShortable());
+        table.hasColumn(Column.STATUS)
+            ? fields.parseOptionalKeyword(Column.STATUS, STATUSES)
+            : null,
+        table.hasColumn(Column.MULTIPLIER) ? parseMultiplier() : Limits.UNSPECIFIED,
+        table.hasColumn(Column.SHORTABLE) ? parseShortable() : null);
+  }
+
+  private int parseMultiplier() throws IOException {
+    return cells.isBlank(Column.MULTIPLIER)
+        ? 1
+        : (int) cells.parseInteger(Column.MULTIPLIER, 1, Limits.MAX_MULTIPLIER);
   }
 
   private boolean parseShortable() throws IOException {

@@ -164,8 +164,7 @@ final class CommandModel {
     command.skipOperator();
     command.skipCause();
     String symbol = command.symbol();
-    controls.listInstrument(
-        symbol, command.status(), command.multiplier(), command.shortable() != 0);
+    controls.listInstrument(symbol, command.status(), command.multiplier(), command.shortable());
     if (command.referencePrice() != 0) {
       controls.setReferencePrice(symbol, command.referencePrice(), timeMicros);
     }

@@ -79,5 +79,10 @@ An open order is still budgeted at 240 bytes, although its row has grown by two 
 budget provides for a quarter of the rows changing during a snapshot, instead of all. Beyond that the stage waits for the snapshot.
 The limits still follow the worst case of every table at once, so they do not yet admit the large size below on a 32 GiB machine: the policy needs a separate limit of positions.
 
+One run of `benchmarks/run-storage risk DIR --brokerage --accounts 50000000 --open-orders 20000000`, with over 100,000,000 positions, had 27,480 MiB
+of heap in use at its end, including the generator, the undo logs and any garbage. Its last three checkpoints had medians of 1,223, 1,392 and 1,464 ns per request, and
+wrote 289 to 383 MB in 7 to 9 s. The longest batch per checkpoint took 0.5 to 1.5 ms of CPU, and twice 14 to 17. Its load was not timed; one with
+10,000,000 accounts, 20,000,000 positions and 4,000,000 orders took 14 s.
+
 While a table grows, a bucket's split adds 75 us to a batch of 100. Allocating a chunk of tags took up to 1.4 ms, and now happens on the worker. When the loaded machine
 starved that worker, single batches took 11 to 14 ms. So the bound of 0.2 ms is still not shown.

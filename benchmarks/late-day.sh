@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Sourced by run-lan once its cluster runs. Brings one partition to the state of a late trading day:
-# 200,000,000 generated IDs from the directory $LATE_DAY, which the first use of a date fills, and then
-# 10,000,000 open orders from checked traffic.
+# $ID_COUNT generated IDs from the directory $LATE_DAY, which the first use of a date fills, and then
+# $OPEN_ORDER_COUNT open orders from checked traffic.
 
 scratch=${scratch:?run-lan sets it}
 id_count=${ID_COUNT:-200000000} open_order_count=${OPEN_ORDER_COUNT:-10000000}

@@ -50,3 +50,12 @@ The attempt did not lower the total, and was undone. Budgeting those heaps would
 that other nodes happen not to use. No spare takes such a slot by itself, because its node is not silent. While two lack memory, the leader keeps rewinding, and a replica that overflows in the replay states only its need so far.
 
 **Tests.** `MemoryLimitTest.replicaThatIsTooSmallSaysSoAndRejoinsAfterTheClose`, `TableSetTest` and `MemoryBudgetTest`.
+
+## The minimum now covers the peaks
+
+`benchmarks/run-memory-limit 3814` tells 12 nodes of that memory, and samples what the kernel cannot evict, through pauses, a restart, an end of day and overload. No limit was enforced. In one run, the peaks were
+206 to 232 MiB per sequencer, against a budget of 144, 373 to 388 per order replica with one large table, 213 to 227 per risk replica, 102 to 113 per reply replica, and 61 for the supervisor. Their sum
+peaked at 2,749 MiB, and full indexes and windows would add about 900, against the 3,432 that were budgeted.
+
+The budget now has 64 MiB more per process, and 128 per sequencer. So 12 nodes need 4,952 MiB, and 4 need 1,840. A machine with the old minimum still starts, with a warning, because an upgrade must not stop it.
+Four nodes on 4 GiB hold 2,600,000 open orders instead of 3,400,000. `MemoryBudgetTest` adds those peaks to full structures.

@@ -21,3 +21,9 @@ refuse some. But they are a majority with spare capacity, and so must refuse non
 can [`replace`](../docs/replacement.md) the machine.
 
 **Test.** `SaturatedRejoinTest.saturatedMachineRejoins` is expected to fail.
+
+## What such a machine sustains as a member
+
+The test's machine is ejected for lag within 1 s at 400 us per datagram, without any restart. As a member it sustains 40 us, and not 50. At 20 to 40 us it rejoins within 0.5 s and stays.
+So the rejoin ends at every load that the machine sustains, and the expected failure asks for ten times that. Two further tests state both facts. The original cases are unchanged.
+The leader [no longer spaces its rounds](rejoin-at-peak.md).

@@ -15,3 +15,16 @@ New orders are refused from `min_free_disk_mib` on, so only cancels, fills, quer
 **Cost.** Nothing changed in the product. The partition refuses every request until one of the two disks has space again.
 
 **Tests.** `FullDiskTest`, whose case for the sequencers is expected to fail.
+
+## The stages' buffers
+
+A replica discarded its state when a flush failed, although its buffers had room for two more runs of IDs, or seven pages of decisions. So two full disks of a stage could stop the very
+next cancel, and caused rewinds. `WriteQueue` now keeps such a write until the disk has 64 MiB free, and the stage continues until its buffers are full: for at least 2,000,000 further IDs.
+
+| Option | Result |
+|---|---|
+| A ballast file that is deleted when the disk is full | The program that filled the disk takes that space too |
+| Files that overflow into memory | It would pass the tests with buffers of 64 entries, but 64 MiB hold fewer real IDs than the buffers do, and one merge would use them up |
+| **Wait in the existing buffers** | No further memory |
+
+The three cases of `FullDiskTest` that shrink the log or the buffers, and then send far more than those hold, are still expected to fail.

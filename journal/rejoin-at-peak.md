@@ -1,0 +1,66 @@
+# A rejoin at peak load, with a late day's state
+
+## Problem
+
+A machine's return should take 5 s after a kill, and 15 s with empty disks, without a second whose p99 exceeds 3 ms. The state is 10,000,000 open orders
+and 50,000,000 generated IDs, plus those of the traffic. **All three targets are missed.**
+
+## Method
+
+`LATE_DAY=DIR ID_COUNT=50000000 benchmarks/run-restart 3 4 'kill empty'` at 400,000 requests/s, every answer checked. The state takes 85 s to build, because
+the IDs are generated once and linked. Times are seconds from `up`. All servers share one disk. Unless noted, the host was a Xeon VM whose other 16 cores ran
+builds and tests at a load average of 20 to 100, so single runs differ by seconds, and its p99 is not the product's alone.
+
+## Where the time goes
+
+The first run, after a kill. The order replica was last. The machine's 4 cores were saturated for the first 10 s, and each thread waited for a core about
+as long as it ran.
+
+| Phase | Ends after: order, risk | CPU seconds in the first 9 s | Limit | How the limit was counted |
+|---|---|--:|--:|---|
+| `up`, the supervisor and four JVM starts | 1.8, 1.4 | 4.7 | 0.9 s | One JVM's 0.8 CPU seconds, on four cores at once |
+| A new checkpoint | 2.3, 2.3 | | 0.5 s | The peers' snapshot |
+| Transfer of 106 and 15 MB | 4.2, 2.7 | 0.5 | 0.3 s | 384 MiB/s |
+| Load | 4.8, 6.6 | 0.5, and 2.9 for risk | 0.7 s | The risk stage's 2.9 CPU seconds on four cores; 0.9 of them are page faults |
+| Compilation | Throughout | 9.4 | 0.9 s | C1's 3.0 CPU seconds, and the C2 code of the order stage's lookups |
+| Receiving and catching up | 14.6, 9.9 | 12, of which 4 in the interpreter; 3 in writers | 1.6 s | A healthy machine's 2.2 cores, for a backlog of 3 s |
+| **All** | **14.6** | **33** | **4.9 s** | The sum, because every phase needs the same four cores |
+
+So 5 s is the limit itself on such a machine. Compilation and interpretation are 40% of the work. An AOT cache did not reduce them.
+
+With empty disks the order replica copies 2.2 GB, the risk replica 0.5 and the sequencer 0.6 to 0.9. A received MB takes 2.6 to 4 ms of CPU time: the HMAC 0.6, the
+content hash 0.4, and the rest copies and the page cache. That is 9 to 14 CPU seconds, and 10 s of a disk that writes 350 MB/s.
+
+## Changes
+
+| Change | Evidence | Effect by itself |
+|---|---|---|
+| An ejected replica gets one deferred copy, and only marks from the other machine | It subscribed to two immediate copies, and a dead one got two deferred ones | In the simulator, a machine that needs 50 us per datagram ends with 1 node ejected instead of 4. Not timed alone |
+| The leader no longer spaces its rounds by 3 ms | That delayed every request | Not timed alone |
+| The repair budget follows the stream's rate | An ejected replica's 16 MB/s was below the stream from 500,000 requests/s on, so such a repair could never end | `LinkRepairTest` |
+| The audit record refills in ranges of 1.5 MB, without the pauses for subscribers | A sequencer with an empty disk needed 47 s for 0.8 GB | 15.3, 17.9 and 19.6 s |
+| A loaded index builds its filter first, and large merges wait for the end of the catch-up | A load repeats up to 14 merges, and the filter waited for them. The order replica took 1.3 us per request | Its merger takes 0.6 to 1.4 CPU seconds in a rejoin, not 3.8 |
+| A loaded table's index is built by buckets, on two threads | Each insertion missed the cache and the TLB | 0.55 to 0.68 s for 10,000,000 rows, not 0.95 to 1.13 |
+| Checkpoints every 5 s | A cold start replayed 9,500,000 requests | Halves that by calculation |
+| Preload the second newest checkpoint, and load none before the announcement | A cold start loaded a pending checkpoint and then the stable one: 14.6 s, and 1,874 MiB instead of 1,178 | Removes the second load |
+| Received files are written back in steps of 256 KiB, by six streams | Each of eight streams synced 4 MB at once | Not timed alone |
+| A scratch checkpoint at the start | A process's first capture took 4.2 ms, and its second 1.1 to 1.6 | 0.08 to 0.21 ms in 28 of 34 later samples. The others took 0.5 to 6.3 ms on saturated machines |
+
+RESULTS
+
+## Failures and wrong guesses
+
+- **Deferring merges first made it worse.** The filter still waited for them, so it was never built: a cold start replayed at 1.4 us per request. After that fix it still
+  left out the first 64 runs until they were merged, and one rejoin took 19 s.
+- **900,000 requests/s as 70% of the highest rate.** With this state and the broker's rules, that host decided only about 800,000/s. The rejoin still ended under that
+  overload, after 27 s.
+- **Direct writes of received files** would save 0.1 of 0.42 ms per MB, by `dd`, and leave the index uncached.
+- **A second checkpoint after the preload** would shorten the risk replica's backlog from 6 to 3.4 s, but add 1.2 s. By calculation it gains nothing.
+
+## What stands in the way
+
+- **The p99.** With two machines, an answer waits for the slower of two log writes instead of the median of three, and for every stall of either. It rose from about 3 to
+  6 to 15 ms in the outage itself, before any rejoin. Nearly all recorded delays were log writes, on the disk that the returning machine also fills. Separate disks were not tried.
+- **A cold start with 40,000,000 orders** took 12.2 s on an EPYC VM. The risk replica was loaded after 9.6 s, and took 10 CPU seconds, of which about 4.5 were page faults. ZGC's heap is
+  shared memory, which gets no huge pages by default. With an anonymous heap and huge pages, a load of 10,000,000 rows took 0.4 s in the kernel instead of 1.4.
+  Below about 7 s, the rows would have to be mapped instead of decoded.

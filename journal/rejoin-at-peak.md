@@ -20,11 +20,11 @@ as long as it ran.
 |---|---|--:|--:|---|
 | `up`, the supervisor and four JVM starts | 1.8, 1.4 | 4.7 | 0.9 s | One JVM's 0.8 CPU seconds, on four cores at once |
 | A new checkpoint | 2.3, 2.3 | | 0.5 s | The peers' snapshot |
-| Transfer of 106 and 15 MB | 4.2, 2.7 | 0.5 | 0.3 s | 384 MiB/s |
+| Transfer of 106 and 15 MB | 4.2, 2.7 | 0.5 | 0.4 s | 256 MiB/s |
 | Load | 4.8, 6.6 | 0.5, and 2.9 for risk | 0.7 s | The risk stage's 2.9 CPU seconds on four cores; 0.9 of them are page faults |
 | Compilation | Throughout | 9.4 | 0.9 s | C1's 3.0 CPU seconds, and the C2 code of the order stage's lookups |
 | Receiving and catching up | 14.6, 9.9 | 12, of which 4 in the interpreter; 3 in writers | 1.6 s | A healthy machine's 2.2 cores, for a backlog of 3 s |
-| **All** | **14.6** | **33** | **4.9 s** | The sum, because every phase needs the same four cores |
+| **All** | **14.6** | **33** | **5.0 s** | The sum, because every phase needs the same four cores |
 
 So 5 s is the limit itself on such a machine. Compilation and interpretation are 40% of the work. An AOT cache did not reduce them.
 
@@ -43,10 +43,27 @@ content hash 0.4, and the rest copies and the page cache. That is 9 to 14 CPU se
 | A loaded table's index is built by buckets, on two threads | Each insertion missed the cache and the TLB | 0.55 to 0.68 s for 10,000,000 rows, not 0.95 to 1.13 |
 | Checkpoints every 5 s | A cold start replayed 9,500,000 requests | Halves that by calculation |
 | Preload the second newest checkpoint, and load none before the announcement | A cold start loaded a pending checkpoint and then the stable one: 14.6 s, and 1,874 MiB instead of 1,178 | Removes the second load |
-| Received files are written back in steps of 256 KiB, by six streams | Each of eight streams synced 4 MB at once | Not timed alone |
+| Received files are written back in steps of 256 KiB | Each of eight streams synced 4 MB at once | Not timed alone |
 | A scratch checkpoint at the start | A process's first capture took 4.2 ms, and its second 1.1 to 1.6 | 0.08 to 0.21 ms in 28 of 34 later samples. The others took 0.5 to 6.3 ms on saturated machines |
 
-RESULTS
+## Every run
+
+Seconds until the last of the four nodes was active, one figure per fault. The first row lacks the audit record's refill, which had not ended 22 s after the empty start. The builds also differ in others' changes,
+and the risk rows became a fifth wider after the second row. **Old and new were not timed in turn,** and the hosts' noise exceeds most differences. No answer was wrong.
+
+| Build | Requests/s | Killed | Empty disks | All killed: available | Refused beside two working machines |
+|---|--:|---|--:|--:|---|
+| Before | 400,000 | 14.6 | 16.3 | | None |
+| One copy, repair budget, refill; the generated IDs failed to load | 400,000 | 9.0, 9.9 | 19.6 | | None |
+| Deferred merges, without a filter | 900,000 | 27.3 | Over 28 | 19.7 | Throughout: overload |
+| Filter first, but not for the first 64 runs | 400,000 | 19.2; 12.2 | 19.0; 16.7 | 9.3; 6.9 | None |
+| Whole filter, on an EPYC VM whose vCPUs waited 115 and 127 s | 400,000 | 14.6, 15.5 | Over 19 | | None |
+| | 671,000 | 20.8 | Over 25 | | 3,806,155, also before the fault |
+| The same with 40,000,000 orders, on a quiet host | 400,000 | | | 12.2 | |
+| Older preload; six streams at 384 MiB/s | 400,000 | 13.1, 13.7 | Over 17 | 9.2 | None |
+| | 560,000 | 14.2 | 22.8 | | 778,643, while the shared disk stalled |
+
+The seconds' p99 was typically 7 to 20 ms during a rejoin after a kill, and 10 to 160 ms during the copy to empty disks. Erasing those disks stalls the shared one for up to 0.9 s.
 
 ## Failures and wrong guesses
 
@@ -54,6 +71,8 @@ RESULTS
   left out the first 64 runs until they were merged, and one rejoin took 19 s.
 - **900,000 requests/s as 70% of the highest rate.** With this state and the broker's rules, that host decided only about 800,000/s. The rejoin still ended under that
   overload, after 27 s.
+- **Six streams at 384 MiB/s** instead of four at 256 ended the copy after 12.4 s instead of 13.7, which is within the noise. At 560,000 requests/s the shared disk then stalled all
+  logs for 60 to 85 ms at a time, and requests were refused. Undone; the final build was not timed again.
 - **Direct writes of received files** would save 0.1 of 0.42 ms per MB, by `dd`, and leave the index uncached.
 - **A second checkpoint after the preload** would shorten the risk replica's backlog from 6 to 3.4 s, but add 1.2 s. By calculation it gains nothing.
 

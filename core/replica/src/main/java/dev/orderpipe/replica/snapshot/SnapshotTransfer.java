@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one {@link SnapshotDownload} at a time, and counts the results. */
 public final class SnapshotTransfer implements Agent {
-  /** One stream receives, one writes, and one waits for a round trip or for a core. */
-  private static final int STREAMS_PER_DONOR = 3;
+  /** One stream receives while the other writes, or waits for a round trip. */
+  private static final int STREAMS_PER_DONOR = 2;
 
   private final SnapshotStore store;
   private final Worker worker;

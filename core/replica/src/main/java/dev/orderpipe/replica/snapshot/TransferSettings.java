@@ -13,7 +13,7 @@ import dev.orderpipe.protocol.transport.BulkTransport;
  */
 public record TransferSettings(int chunkBytes, long minBytesPerSecond, long maxBytesPerSecond) {
   public static final TransferSettings BETWEEN_MACHINES =
-      new TransferSettings(1 << 20, 8 << 20, 384 << 20);
+      new TransferSettings(1 << 20, 8 << 20, 256 << 20);
 
   /** Without a network, a slower transfer relieves no congestion. */
   public static final TransferSettings SINGLE_MACHINE =

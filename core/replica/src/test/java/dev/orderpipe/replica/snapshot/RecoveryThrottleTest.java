@@ -8,8 +8,7 @@ import org.junit.jupiter.api.Test;
 final class RecoveryThrottleTest {
   private static final long MIB = 1 << 20;
 
-  private RecoveryThrottle throttle =
-      new RecoveryThrottle(new TransferSettings(1 << 20, 8 << 20, 256 << 20));
+  private RecoveryThrottle throttle = new RecoveryThrottle(TransferSettings.BETWEEN_MACHINES);
   private long nowNs;
 
   @Test

@@ -34,6 +34,12 @@ class TradingCommandsTest {
         Files.writeString(
             directory.resolve("instruments.csv"), "symbol,reference_price\nBRK/B,190\n");
     runCommand("instruments " + instruments + " --cause load");
+    assertThat(
+            fixture
+                .runCommand("order-limit", "--firm", "--collar-percent=5%", "--cause=policy")
+                .assertExitCode(2)
+                .errorOutput())
+        .contains("must be a number such as 2.5, but is '5%'");
     runCommand("order-limit --firm --collar-percent 5 --cause policy");
     runCommand("order-limit --firm --max-duplicates 3 --cause policy");
     runCommand("exposure-limit --group acme --amount 150000 --cause credit");
@@ -73,6 +79,7 @@ class TradingCommandsTest {
         .contains(
             "collar_percent=5.00 max_duplicates=3 max_exposure=39200.0000",
             "max_exposure=1000.0000 venue_confirmation=true",
+            "Their sum is 40200.0000.",
             "max_exposure=150000.0000",
             "orders_per_second=10");
     assertThat(

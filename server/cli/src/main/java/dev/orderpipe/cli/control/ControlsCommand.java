@@ -113,6 +113,25 @@ public final class ControlsCommand implements Callable<Integer> {
               .map(field -> field.getKey() + "=" + field.getValue().asText())
               .collect(Collectors.joining(" ")));
     }
+    printFirmLimit(output, listings, partitionCount);
+  }
+
+  /** Prints the sum of the budgets, if there are several partitions and each has one. */
+  private static void printFirmLimit(
+      PrintWriter output, List<ControlListing> listings, int partitionCount) {
+    List<BigDecimal> budgets =
+        listings.stream()
+            .filter(listing -> listing.control().scope() == KillScope.FIRM)
+            .flatMap(
+                listing -> listing.partitions().stream().map(_ -> listing.control().maxExposure()))
+            .filter(budget -> budget != Request.UNLIMITED)
+            .map(Money::toDecimal)
+            .toList();
+    if (partitionCount > 1 && budgets.size() == partitionCount) {
+      output.printf(
+          "The firm's max_exposure is each partition's budget, and may differ. Their sum is %s.%n",
+          budgets.stream().reduce(BigDecimal.ZERO, BigDecimal::add).toPlainString());
+    }
   }
 
   private static void printRow(PrintWriter output, Object... cells) {

@@ -59,7 +59,7 @@ public final class OrderLimitCommand implements Callable<Integer> {
       names = "--collar-percent",
       paramLabel = "N",
       description = "The largest distance from the reference price, with at most 2 decimals.")
-  private @Nullable BigDecimal collarPercent;
+  private @Nullable String collarPercent;
 
   @Option(
       names = "--max-duplicates",
@@ -108,7 +108,14 @@ public final class OrderLimitCommand implements Callable<Integer> {
     return value.longValue();
   }
 
-  private static int convertToBasisPoints(BigDecimal percent) {
+  private static int convertToBasisPoints(String text) {
+    BigDecimal percent;
+    try {
+      percent = new BigDecimal(text);
+    } catch (NumberFormatException _) {
+      throw CommandException.forBadInput(
+          "--collar-percent must be a number such as 2.5, but is '" + text + "'");
+    }
     BigDecimal max = BigDecimal.valueOf(Short.MAX_VALUE, PERCENT_DECIMALS);
     if (percent.signum() < 0
         || percent.compareTo(max) > 0

@@ -27,7 +27,8 @@ The price of the tags is that listing one account reads all of them: 153 round t
 | Found by | Fault |
 |---|---|
 | The differential test against the independent model, 1.5% of its seeds | A bust reopened more than a version's quantity, if fills had exceeded it during a pending replace |
-| The model's author, reading the page | A short sale without a reference price reserved only its limit. The bust of an oversold fill left a short position |
+| The model's author, reading the page | A short sale without a reference price reserved only its limit. |
+| A tester, with a long and a short position in one symbol | To undo an oversold fill, the bust of a sell covered the short position first, and so released collateral that was still needed. It now raises the long one. Restoring both cases needs the oversold quantity in the row |
 | A profile with bucket splits in the steady state | The reuse of duplicate windows advanced as fast as the table grew, so it never wrapped. Its test only had jumps of a whole second |
 | Removing each condition of the shortcut in turn | Its test compared the state but not the output |
 

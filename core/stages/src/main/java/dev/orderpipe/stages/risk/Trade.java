@@ -82,10 +82,7 @@ final class Trade {
     } else {
       balanceDifference = -computeProceeds(quantity);
       planCover(
-          toMillionths(quantity),
-          sideCode == Side.SELL.value()
-              ? shortPosition.getUnclaimedQuantity()
-              : shortPosition.getQuantity());
+          toMillionths(quantity), sideCode == Side.SELL.value() ? 0 : shortPosition.getQuantity());
     }
   }
 

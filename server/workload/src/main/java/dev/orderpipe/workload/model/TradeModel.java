@@ -160,10 +160,7 @@ final class TradeModel {
       account.balance =
           Math.subtractExact(
               account.balance, position.symbol.computeProceeds(bust.quantity, price));
-      addShares(
-          position,
-          bust.quantity,
-          side == Side.SELL ? position.getUnclaimedShort() : position.shortQuantity);
+      addShares(position, bust.quantity, side == Side.SELL ? 0 : position.shortQuantity);
     }
   }
 

@@ -589,3 +589,17 @@ cold code. Only the availability and the memory of runs 34 and 35 were checked, 
 
 Three earlier trials of the injector, at 1,000 requests/s on a loaded machine, had right answers. The fixed schedule failed P6 and P9, with two
 faults injected wrongly. Random schedule 2 missed a refill after a slow start, and a schedule of three faults passed.
+
+## After the rewrite of the stages
+
+The schedules, limits, load and seeds were unchanged, and every answer was right. The servers' 16 cores also ran builds and tests, at a load average of 20 to 70 in the first run and about 100 in the others.
+**So these runs do not decide the time bounds.** In run 40, several nodes were silent for seconds without a fault, and in run 39 no sequencer could commit for 5 s. Starvation of cores and disk is the likely cause, and was not proved.
+
+| Run | Build | Schedule and profile | Violations | Peaks in MiB: sequencer of 430, risk of 1,474 |
+|--:|---|---|---|---|
+| 38 | `6c66e8f6` | Fixed, `dedicated`, 4 cores each | P9 three times: twice the audit record's refill, once a risk replica's load | **440**, 1,226 |
+| 39 | `781d5379` | Random 2, `shared` | P5 twice, P6 once, P9 twice. Some follow an outage that had not ended | 326, **1,979** |
+| 40 | `997b2159` | Fixed, `dedicated`, 4 cores each | P5 and P6 once, P9 nine times | **451**, **1,533** |
+
+Runs 38 and 39 led to the [faster refill, and to the end of a cold start's second load](rejoin-at-peak.md), which had caused the peak of run 39. An order's row grew from 80 to 96 bytes after run 38, and the check allows 90 with its index.
+A `dedicated` sequencer keeps the 370 to 400 MiB that its warm-up reached.

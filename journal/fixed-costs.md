@@ -62,7 +62,7 @@ Two nodes were ejected for inbound loss. A test then showed a likely cause, whic
 | Marks every 10 ms, and reports every 35 ms | A quarter of a follower's datagrams |
 | The supervisor polls less often with several nodes per core | From 1.6 to 0.5% of a core; it had grown with the nodes |
 | A checkpoint verifies only the index entries that it writes | That scan took 7% with four partitions per core. It now takes 2% |
-| Longer detection and ejection times with eight or more nodes per core | Leaders had been replaced for statuses that were 63 to 99 ms late. Four partitions on one-core servers then had 9 views and no ejection, against 34 and 2 |
+| Longer detection and ejection times with eight or more nodes per core | Leaders had been replaced for statuses that were 63 to 99 ms late. Four partitions on one-core servers then had 9 views and no ejection, against 31 and 2 |
 
 ## Waking up once per round
 

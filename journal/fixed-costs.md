@@ -50,6 +50,7 @@ Both builds ran side by side on the cores of one VM, and swapped cores between t
 
 One run of 16 partitions on `run-lan 3 4` at 400,000/s refused 999,572 requests in its first 10 s. From second 16 on, each second had a p99 of 23 to 36 ms.
 Two nodes were ejected for inbound loss. A test then showed a likely cause, which was fixed: the count of a socket's overflows expired before a starved node had read up to the gap.
+A second run then had no ejection, but refused 1,410,474 requests in its first 13 s, with a p99 of 23 to 35 ms from second 20 on. The runs had 82 and 100 views in all.
 
 ## What each change gained by itself
 
@@ -104,7 +105,7 @@ but nothing would reveal the next. For the start alone, the cache saves 12%. It 
 
 ## What stands in the way
 
-- **The first seconds with many partitions.** Each node needs about 0.4 s of compilation and as much interpretation when the load begins. Sixteen nodes per core take 10 s for that.
+- **The first seconds with many partitions.** Each node needs about 0.4 s of compilation and as much interpretation when the load begins. Sixteen nodes per core take 10 to 13 s for that.
 - **A request** takes about 4 us of a server under C1, and has no dominant method.
 - **A node's start** takes 0.7 to 1.3 CPU seconds, with a flat profile. The warm-up and the 20 s of `up` on larger servers are unchanged.
 - **Remote datagrams** rose by about 30% per second with the shorter rounds, by count. Where a tunnel makes them expensive, the round interval must adapt. That was only simulated.

@@ -34,6 +34,9 @@ public final class Learner implements LogAppender {
   /** A promotion supersedes a switchover that began from the same timeline. */
   private static final int PROMOTION_GENERATION_STEP = 2;
 
+  /** Within this time, a running site answers a new leader's status, which may show a removal. */
+  private static final long FIRST_ANSWER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+
   // The log reports each return from the first lag to the second.
   private static final long HIGH_LAG_MILLIS = 5000;
   private static final long LOW_LAG_MILLIS = 1000;
@@ -50,6 +53,7 @@ public final class Learner implements LogAppender {
   private final AtomicLong divergedGauge;
   private final AtomicLong gapGauge;
   private final WaitMeter waits;
+  private final long startNs;
   private long lastDigest;
   private boolean hasOtherHistory;
   private boolean isPromotionDue;
@@ -78,7 +82,8 @@ public final class Learner implements LogAppender {
     fetcher = new EntryFetcher(environment, feed, stamper.getState().getLastSequence());
     gate = new CheckpointGate(monitor);
     waits = new WaitMeter(environment.getMetrics(), environment.getClock().getMonotonicNs());
-    rewinds = new RewindPolicy(monitor.getObservedNs());
+    startNs = monitor.getObservedNs();
+    rewinds = new RewindPolicy(startNs);
     divergedGauge = environment.getMetrics().register(SiteMetrics.DIVERGED);
     gapGauge = environment.getMetrics().register(SiteMetrics.HAS_GAP);
   }
@@ -92,19 +97,23 @@ public final class Learner implements LogAppender {
       rewindAction.run();
     }
     Command command = agent.pollCommand(getSites().getMap());
-    isPromotionDue |= command != null && command.action() == Action.PROMOTE && permitsPromotion();
+    isPromotionDue |=
+        command != null && command.action() == Action.PROMOTE && permitsPromotion(nowNs);
     divergedGauge.set(isDiverged() ? 1 : 0);
     gapGauge.set(fetcher.hasGap() ? 1 : 0);
   }
 
-  private boolean permitsPromotion() {
+  private boolean permitsPromotion(long nowNs) {
+    // A primary sends no status to a site that it has removed, so that silence is no outage.
+    if (agent.isRemoved() || nowNs - startNs < FIRST_ANSWER_TIMEOUT_NS) {
+      return false;
+    }
     boolean isOtherSiteSilent = agent.findRecentStatus() == null;
     if (getSites().isPrimary()) {
       return isOtherSiteSilent; // Otherwise the other site decides, or is about to.
     }
     // What has already arrived from a lost primary must not be lost too.
-    return !agent.isRemoved()
-        && (!isOtherSiteSilent || isDiverged() || fetcher.peekEntry() == null);
+    return !isOtherSiteSilent || isDiverged() || fetcher.peekEntry() == null;
   }
 
   @Override

@@ -104,7 +104,7 @@ public record SiteProcedures(Cluster cluster, Duration timeout) {
     return runPlan(
         Plan.promote(),
         "is not promoted. A sealed or superseded site is promoted only while the other one is"
-            + " stopped");
+            + " stopped, and a site that the primary has removed or replaced is not promoted");
   }
 
   public void reconcile(boolean admitsOnlyOperators) throws IOException {

@@ -36,6 +36,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Loses a site under load and faults, and promotes the other. {@code -Dpromotion.seeds=FIRST-LAST}
@@ -170,6 +171,41 @@ class PromotionSimulationTest {
 
     assertThat(client.failureCount).isEqualTo(failureCount);
     assertThat(client.decisions).hasSizeGreaterThan(decisionCount + 200);
+  }
+
+  @ParameterizedTest(name = "restarts: {0}")
+  @ValueSource(booleans = {false, true})
+  void aSupersededSiteThatTheRunningPrimaryHasRemovedIsNotPromoted(boolean restarts)
+      throws IOException {
+    startSites(/* seed= */ 3);
+    Timeline timeline = operator.runPlan(standby.config(), Plan.promote()).map().timeline();
+    swapSites();
+    operator.runPlan(
+        standby.config(), Plan.waitUntil(status -> status.getRole() == SiteRole.SUPERSEDED));
+    operator.runPlan(primary.config(), Plan.removeStandby());
+    simulation.runFor(Duration.ofSeconds(2));
+    if (restarts) {
+      // The command reaches the new leader before the primary's first answer does.
+      faults.setLossBothWays(primary.getProcessNames(), standby.getProcessNames(), 1);
+      standby.nodes().forEach(SiteNode::losePower);
+      standby.startAll();
+      operator.runPlan(standby.config(), Plan.waitUntil(_ -> true));
+      assertThat(requestPromotion(Duration.ofMillis(300))).isEqualTo(SiteRole.SUPERSEDED);
+      simulation.getNetwork().heal();
+    }
+
+    assertThat(requestPromotion(Duration.ofSeconds(3))).isEqualTo(SiteRole.SUPERSEDED);
+    assertThat(operator.awaitPrimary(primary.config()).map().timeline()).isEqualTo(timeline);
+  }
+
+  /** Repeats the command at {@code standby} for {@code duration}, and returns that site's role. */
+  private SiteRole requestPromotion(Duration duration) {
+    long endNs = simulation.getNowNs() + duration.toNanos();
+    return operator
+        .runPlanUntil(standby.config(), Plan.promote(), () -> simulation.getNowNs() > endNs)
+        .findStatus(0)
+        .orElseThrow()
+        .getRole();
   }
 
   private void startSites(long seed) throws IOException {

@@ -28,9 +28,22 @@ The price of the tags is that listing one account reads all of them: 153 round t
 |---|---|
 | The differential test against the independent model, 1.5% of its seeds | A bust reopened more than a version's quantity, if fills had exceeded it during a pending replace |
 | The model's author, reading the page | A short sale without a reference price reserved only its limit. |
-| A tester, with a long and a short position in one symbol | To undo an oversold fill, the bust of a sell covered the short position first, and so released collateral that was still needed. It now raises the long one. Restoring both cases needs the oversold quantity in the row |
+| A tester, with a long and a short position in one symbol | To undo an oversold fill, the bust of a sell covered the short position first, and so released collateral that was still needed. Raising the long one instead left the short position of an oversold fill. See [Busts](#busts) |
 | A profile with bucket splits in the steady state | The reuse of duplicate windows advanced as fast as the table grew, so it never wrapped. Its test only had jumps of a whole second |
 | Removing each condition of the shortcut in turn | Its test compared the state but not the output |
+
+## Busts
+
+A bust repeats its fill's values, which do not say how the fill was divided between the long and the short position.
+
+| Option | Result |
+|---|---|
+| A fixed order of the two positions | Either order is wrong for an ordinary or for an oversold fill |
+| Columns in the position's row for the oversold and the covered quantity | A full cover removes that row, and keeping it needs a sweep. The bust of an ordinary buy would restore a short position that an older buy covered |
+| Columns in the order's fill totals | One order's fills can differ, and evictions depend on the sweep, so no model could predict a decision |
+| **A table of the fills that changed a short position, by the hash of their values** | Exact also after other fills, and for the collateral. Other fills do not touch it |
+
+The table has a fixed 65,536 rows, which fit the spare memory and let the model predict its evictions. A limit that follows the memory would add about 4 bytes per open order.
 
 ## Speed
 

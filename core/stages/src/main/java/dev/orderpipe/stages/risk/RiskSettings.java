@@ -55,6 +55,9 @@ final class RiskSettings {
   /** Of {@link DuplicateWindows}. */
   final Setting duplicateOrdinal;
 
+  /** Of {@link ShortFills}. */
+  final Setting shortFillOrdinal;
+
   /** {@code table} has been loaded. */
   RiskSettings(LongTable table) {
     partition = new Setting(table, 1);
@@ -75,6 +78,7 @@ final class RiskSettings {
     gtcOrderCount = new Setting(table, 16);
     Arrays.setAll(closeSequences, lifetime -> new Setting(table, 17 + lifetime));
     Arrays.setAll(recallSequences, lifetime -> new Setting(table, 20 + lifetime));
+    shortFillOrdinal = new Setting(table, 23);
   }
 
   static boolean hasRoom(LongTable table, long limit, boolean mayUseReserve) {

@@ -27,7 +27,7 @@ public final class RiskStateMachine implements StateMachine {
    */
   public static final int MAX_BYTES_PER_OPEN_ORDER = RiskTables.computeMaxBytesPerOpenOrder();
 
-  /** The first slab of each table, and what small tables allocate ahead of their growth. */
+  /** The {@link ShortFills}, each table's first slab, and what small tables allocate ahead. */
   public static final long MAX_SPARE_BYTES = 16 << 20;
 
   /** So many records cannot use up the spare slabs. */

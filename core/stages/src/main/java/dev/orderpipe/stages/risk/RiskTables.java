@@ -22,7 +22,8 @@ record RiskTables(
     LongTable positions,
     LongTable replaces,
     LongTable groups,
-    LongTable duplicates) {
+    LongTable duplicates,
+    LongTable shortFills) {
 
   static RiskTables create(TableSet tables) {
     return new RiskTables(
@@ -36,7 +37,8 @@ record RiskTables(
         tables.createTable(1, Positions.COLUMN_COUNT),
         tables.createTable(Replaces.KEY_COLUMN_COUNT, Replaces.COLUMN_COUNT),
         tables.createTable(1, Groups.COLUMN_COUNT),
-        tables.createTable(DuplicateWindows.KEY_COLUMN_COUNT, DuplicateWindows.COLUMN_COUNT));
+        tables.createTable(DuplicateWindows.KEY_COLUMN_COUNT, DuplicateWindows.COLUMN_COUNT),
+        tables.createTable(1, ShortFills.COLUMN_COUNT));
   }
 
   /** See {@link RiskStateMachine#MAX_BYTES_PER_OPEN_ORDER}. */

@@ -17,9 +17,11 @@ final class Trade {
   private final Instruments instruments;
   private final Positions longPosition;
   private final Positions shortPosition;
+  private final ShortFills shortFills;
 
   private long price;
   private boolean hasOverflow;
+  private boolean isFill;
 
   // The planned differences. Those of positions are in millionths.
   private long balanceDifference;
@@ -29,17 +31,22 @@ final class Trade {
   /** In a cash account, that is the collateral. */
   private long filledExposureDifference;
 
+  /** The millionths of its fill's row in {@link ShortFills} that a bust reverses. */
+  private long reversedQuantity;
+
   Trade(RiskState state) {
     accounts = state.accounts;
     instruments = state.instruments;
     longPosition = state.createPositionCursor();
     shortPosition = state.createPositionCursor();
+    shortFills = new ShortFills(state.tables.shortFills(), state.settings);
   }
 
   /** {@code positionRow} is that of the event's order, or {@link LongTable#ABSENT}. */
   void beginPlan(ForwardedRequest event, int positionRow) {
     price = event.getPriceOrAmount();
     hasOverflow = false;
+    reversedQuantity = 0;
     balanceDifference = 0;
     longDifference = 0;
     shortDifference = 0;
@@ -56,7 +63,13 @@ final class Trade {
    * @param releasedClaim what it no longer claims
    */
   void planFill(
-      int sideCode, long quantity, long excessQuantity, long releasedValue, long releasedClaim) {
+      ForwardedRequest fill,
+      int sideCode,
+      long excessQuantity,
+      long releasedValue,
+      long releasedClaim) {
+    isFill = true;
+    long quantity = fill.getQuantity();
     if (!accounts.isCash()) {
       filledExposureDifference = computeValue(quantity);
     } else if (OpenOrders.isBuy(sideCode)) {
@@ -71,18 +84,38 @@ final class Trade {
       filledExposureDifference =
           addAmounts(addAmounts(balanceDifference, releasedValue), computeValue(excessQuantity));
     }
+    if (shortDifference != 0) {
+      shortFills.selectFill(fill, instruments.getRowKey(), OpenOrders.isBuy(sideCode));
+    }
   }
 
-  void planBust(int sideCode, long quantity) {
+  void planBust(ForwardedRequest bust, int sideCode) {
+    isFill = false;
+    long quantity = bust.getQuantity();
     if (!accounts.isCash()) {
       filledExposureDifference = -Math.min(computeValue(quantity), accounts.getFilledExposure());
-    } else if (OpenOrders.isBuy(sideCode)) {
+      return;
+    }
+    long millionths = toMillionths(quantity);
+    shortFills.selectFill(bust, instruments.getRowKey(), OpenOrders.isBuy(sideCode));
+    reversedQuantity = Math.min(millionths, shortFills.getMillionths());
+    long reversedCollateral = shortFills.computeCollateralShare(reversedQuantity);
+    if (OpenOrders.isBuy(sideCode)) {
       balanceDifference = computeValue(quantity);
-      planSale(toMillionths(quantity));
-    } else {
-      balanceDifference = -computeProceeds(quantity);
-      planCover(
-          toMillionths(quantity), sideCode == Side.SELL.value() ? 0 : shortPosition.getQuantity());
+      planSale(millionths - reversedQuantity);
+      shortDifference += reversedQuantity;
+      filledExposureDifference = addAmounts(filledExposureDifference, reversedCollateral);
+      return;
+    }
+    balanceDifference = -computeProceeds(quantity);
+    long shortQuantity = shortPosition.getQuantity();
+    planCover(
+        millionths,
+        sideCode == Side.SELL.value() ? Math.min(reversedQuantity, shortQuantity) : shortQuantity);
+    if (-shortDifference == reversedQuantity
+        && reversedQuantity < shortQuantity
+        && reversedCollateral <= shortPosition.getCollateral()) {
+      filledExposureDifference = -reversedCollateral;
     }
   }
 
@@ -123,6 +156,11 @@ final class Trade {
     }
     if (shortDifference != 0) {
       shortPosition.addToPosition(shortDifference, filledExposureDifference);
+    }
+    if (isFill && shortDifference != 0) {
+      shortFills.addFill(Math.abs(shortDifference), Math.abs(filledExposureDifference));
+    } else if (reversedQuantity != 0) {
+      shortFills.subtractBust(reversedQuantity);
     }
   }
 

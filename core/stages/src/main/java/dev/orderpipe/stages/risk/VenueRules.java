@@ -104,7 +104,7 @@ final class VenueRules {
     long releasedValue =
         order.computeReservedValue() - order.computeReservedValue(newOpen, newPending);
     long releasedClaim = order.computeClaim() - order.computeClaim(newOpen, newPending);
-    trade.planFill(order.getSideCode(), quantity, excess, releasedValue, releasedClaim);
+    trade.planFill(fill, order.getSideCode(), excess, releasedValue, releasedClaim);
     Reason reason = trade.checkPlan(-releasedValue);
     if (reason != Reason.OK) {
       return reason;
@@ -142,7 +142,7 @@ final class VenueRules {
         < 0) {
       return Reason.OVERFLOW;
     }
-    trade.planBust(order.getSideCode(), bust.getQuantity());
+    trade.planBust(bust, order.getSideCode());
     long reservedDifference = reservedValue - order.computeReservedValue();
     Reason reason = trade.checkPlan(reservedDifference);
     if (reason == Reason.OK) {
@@ -178,9 +178,9 @@ final class VenueRules {
     instruments.selectSymbol(event);
     trade.beginPlan(event, ABSENT);
     if (isFill) {
-      trade.planFill(sideCode, event.getQuantity(), event.getQuantity(), 0, 0);
+      trade.planFill(event, sideCode, event.getQuantity(), 0, 0);
     } else {
-      trade.planBust(sideCode, event.getQuantity());
+      trade.planBust(event, sideCode);
     }
     Reason reason = trade.checkPlan(0);
     if (reason != Reason.OK) {

@@ -4,6 +4,8 @@ import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.workload.RequestValues;
+import dev.orderpipe.workload.model.ModelShortFills.Change;
+import dev.orderpipe.workload.model.ModelShortFills.Key;
 
 /** Fills, busts and loads of positions. One that overflows is undone. */
 final class TradeModel {
@@ -11,6 +13,7 @@ final class TradeModel {
 
   private final ModelOrders orders;
   private final ModelControls controls;
+  private final ModelShortFills shortFills = new ModelShortFills();
   private final ModelPosition savedPosition = new ModelPosition(NO_SYMBOL);
 
   /** Stands in for the position of a credit account. */
@@ -50,7 +53,12 @@ final class TradeModel {
         applyCashFill(
             event, side, account, position, openQuantity, exposure - account.getExposure());
       } else {
-        applyCashBust(event, side, account, position);
+        applyCashBust(
+            event,
+            side,
+            account,
+            position,
+            shortFills.findChange(Key.of(event, account, symbol, side)));
       }
       account.addFilledExposure(position.collateral - savedPosition.collateral);
     } catch (ArithmeticException _) {
@@ -63,8 +71,16 @@ final class TradeModel {
       return Reason.OVERFLOW;
     }
     if (event.type == RecordType.BUST) {
+      if (account.isCash) {
+        shortFills.subtractBust(Key.of(event, account, symbol, side));
+      }
       return Reason.OK;
-    } else if (order == null) {
+    }
+    if (position.shortQuantity != savedPosition.shortQuantity) {
+      shortFills.addFill(
+          Key.of(event, account, symbol, side), Change.between(savedPosition, position));
+    }
+    if (order == null) {
       return Reason.LATE_FILL;
     }
     orders.closeIfFilled(order);
@@ -150,17 +166,35 @@ final class TradeModel {
   }
 
   private static void applyCashBust(
-      RequestValues bust, Side side, ModelAccount account, ModelPosition position) {
+      RequestValues bust,
+      Side side,
+      ModelAccount account,
+      ModelPosition position,
+      Change recorded) {
     long price = bust.priceOrAmount;
     if (side == Side.BUY) {
       account.balance =
           Math.addExact(account.balance, position.symbol.computeValue(bust.quantity, price));
-      removeShares(position, bust.quantity, price);
-    } else {
-      account.balance =
-          Math.subtractExact(
-              account.balance, position.symbol.computeProceeds(bust.quantity, price));
-      addShares(position, bust.quantity, side == Side.SELL ? 0 : position.shortQuantity);
+      removeShares(
+          position, ExactMath.subtractQuantities(bust.quantity, recorded.quantity()), price);
+      addShort(position, recorded.quantity(), recorded.collateral());
+      return;
+    }
+    account.balance =
+        Math.subtractExact(account.balance, position.symbol.computeProceeds(bust.quantity, price));
+    long shortQuantity = position.shortQuantity;
+    long collateral = position.collateral;
+    addShares(
+        position,
+        bust.quantity,
+        side == Side.SELL
+            ? ExactMath.minQuantity(recorded.quantity(), shortQuantity)
+            : shortQuantity);
+    long covered = ExactMath.subtractQuantities(shortQuantity, position.shortQuantity);
+    if (covered == recorded.quantity()
+        && position.shortQuantity != 0
+        && recorded.collateral() <= collateral) {
+      position.collateral = collateral - recorded.collateral();
     }
   }
 

@@ -28,7 +28,7 @@ public final class HeapPages {
   private static final long INTERVAL_MS = 3 * SLOT_OFFSET_MS;
 
   /** A thread that accesses a page waits while it is copied, and catches up in this time. */
-  private static final long PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final Set<Long> movedAddresses = new HashSet<>();
   private final LongConsumer pageMover;
@@ -39,11 +39,12 @@ public final class HeapPages {
     this.pageMover = pageMover;
   }
 
-  /** The heaps of a group grow together, so each {@code slot} starts at a different time. */
+  /** The heaps of a group grow together, so each {@code slot} works in its own second. */
   public static void start(int slot) {
     HeapPages pages =
         new HeapPages(
             address -> {
+              LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(getDelayMs(slot, System.currentTimeMillis())));
               MemoryPages.collapsePages(address, HUGE_PAGE_BYTES);
               LockSupport.parkNanos(PAUSE_NS);
             });
@@ -55,6 +56,12 @@ public final class HeapPages {
                 Math.floorMod(slot * SLOT_OFFSET_MS - System.currentTimeMillis(), INTERVAL_MS),
                 INTERVAL_MS,
                 TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns the time until {@code slot} may move a page, which is 0 during its own second. */
+  static long getDelayMs(int slot, long epochMs) {
+    long phaseMs = Math.floorMod(epochMs - slot * SLOT_OFFSET_MS, INTERVAL_MS);
+    return phaseMs < SLOT_OFFSET_MS ? 0 : INTERVAL_MS - phaseMs;
   }
 
   /** {@code mappings} are the lines of {@code /proc/self/maps}. */

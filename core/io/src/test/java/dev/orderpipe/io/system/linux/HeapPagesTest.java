@@ -10,6 +10,13 @@ class HeapPagesTest {
   private static final String HEAP_SUFFIX = " rw-s 00000000 00:01 7 /memfd:java_heap (deleted)";
 
   @Test
+  void letsOneSlotMovePagesAtATime() {
+    assertThat(HeapPages.getDelayMs(/* slot= */ 0, /* epochMs= */ 31_400)).isEqualTo(1600);
+    assertThat(HeapPages.getDelayMs(/* slot= */ 1, /* epochMs= */ 31_400)).isZero();
+    assertThat(HeapPages.getDelayMs(/* slot= */ 2, /* epochMs= */ 31_400)).isEqualTo(600);
+  }
+
+  @Test
   void movesEachPageOfAGrowingHeapOnce() {
     List<Long> addresses = new ArrayList<>();
     HeapPages pages = new HeapPages(addresses::add);

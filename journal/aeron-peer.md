@@ -54,3 +54,14 @@ The first guess, too few datagrams per send call, was wrong: `aeron.network.publ
 was set in all runs with 20 sessions but the first, and changed nothing. The number of sessions is what matters.
 Probably the leader's one sender thread emits a nearly empty datagram per session for each full one of the log;
 that was not traced. The comparison therefore gives the peer its best case, the last two rows: all 20 gateways share one session.
+
+## In turn with 0.4.0
+
+One run of 6 s each after 6 s of load, on 3 x 8 cores of a quiet host, with `--sessions 1 --driver-threading DEDICATED --idle spin` and 64 messages per send.
+
+| MTU | Offered per second | Its p50, p99 (ms) | Ours |
+|--:|--:|---|---|
+| 9,000 | 800,000 | 1.06, 3.7 | 1.25, 4.0; four of the six seconds had a p99 under 2.5 |
+| 1,500 | 400,000 | 86, 146; it decided 390,000/s | 1.18, 2.1 |
+
+Offered 3,000,000/s at 9,000 and 1,500,000/s at 1,500, the warm-up's backlog outlasted the timeout of 3 s, so those runs give no rate. No other configuration was tried this time.

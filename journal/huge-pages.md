@@ -22,6 +22,8 @@ Figures are ns per request on such a busy core, for consecutive 4,000,000 reques
 `MADV_COLLAPSE` ignores `shmem_enabled`, so it needs no setting of the machine. A thread that touches a page waits while it is copied. So only risk replicas do it,
 at different times and with a pause after each page. In a C probe on a busy machine, a call took 2.3 ms at the median and 9 ms at the p99, also if the
 new page had just been faulted in. In one cluster's first second, two risk replicas were blocked for 8 and 17 ms, perhaps by this.
+With a pause of 2 ms, every risk replica's input had a p99 of 5 to 30 ms while its heap grew. The pause is now 10 ms, and each slot keeps to its own second of three,
+which moves about 50 MB/s. That version was not timed in a cluster.
 
 The index's ring of 108 MB is off the heap, and had small pages too. Huge ones took the order stage from 501, 447 and 473 to 486, 437 and 463 ns, and the index writer
 from 205 to 196. Its first 4 MiB keep small pages, so that a small table stays small.

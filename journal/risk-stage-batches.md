@@ -18,7 +18,7 @@ the prototype took 78 to 80 there. The versions ran at the same time, each on on
 | Reply, without sending | 132, 134, 138 | 66, 66, 67 |
 
 `benchmarks/run-storage risk` cancels uniformly among all open orders, and also builds and signs the reply datagrams. One run took 225 and 69 ns,
-presumably while the core's other hardware thread was idle. [Later runs on a quiet machine](where-the-time-goes.md#the-final-code-in-turn-with-5851d0f4) of the first table's
+presumably while the core's other hardware thread was idle. [Later runs on a quiet machine](performance-078302f7.md#the-final-code-in-turn-with-5851d0f4) of the first table's
 command gave 168 to 181 ns for the risk stage, and 39 to 43 for the reply stage.
 
 | `benchmarks/run-storage risk` | Risk | Reply | Start of a snapshot: risk, reply |

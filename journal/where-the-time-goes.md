@@ -1,98 +1,107 @@
 # Where the time goes in 0.4.0
 
-The main job is 400,000 requests/s of standard traffic on `benchmarks/run-lan`, with a socket per gateway and five sender threads. Every answer was checked.
-All machines were 32-core AMD EPYC VMs with Linux 6.18 and one disk. The new build carried a temporary trace, which stores about five timestamps per round and node.
+The main job is 400,000 requests/s of standard traffic on `benchmarks/run-lan`, with a socket per gateway. Every answer was checked.
+[Performance](../docs/performance.md) has the current figures. They are from `c6f5435f`, on one 32-core AMD EPYC VM with one disk. The pause between huge pages was lengthened afterwards.
 
-## In turn with `202164c2`
+## In turn with `078302f7`
 
-20 s from the first second of a new cluster, in ms. The new build is the merged request path with all changes below. Nothing was refused. The CPU wait on the host is that of
-all of a turn's runs together: 6.7, 2.4 and 2.8 s for the release, and 1.1, 0.4 and 0.2 s for the new build. So the release had a slightly busier host.
+That build had no broker's rules. Each latency is 15 s from the first second of a new cluster, in ms, and the last row's is 60 s. There are one or two runs per row,
+not three. The CPU wait on the host covers the whole turn.
 
-| Servers | Build | p50 | p99 | p99.9 | Maximum | Worst second's p99 |
-|---|---|---|---|---|---|---|
-| 3 x 4 | `202164c2` | 2.33, 2.02, 1.70 | 14.5, 11.5, 5.3 | 24.8, 19.9, 8.7 | 31, 30, 12 | 25.1, 20.7, 8.5 |
-| | New | 1.45, 1.07, 1.28 | 3.0, 2.2, 2.7 | 4.2, 3.2, 4.0 | 7, 11, 12 | 4.3, 4.4, 4.0 |
-| 3 x 8 | `202164c2` | 1.58, 1.46, 1.55 | 4.5, 3.2, 3.7 | 7.2, 6.8, 5.6 | 11, 12, 10 | 7.1, 5.2, 4.6 |
-| | New | 1.04, 1.10, 0.97 | 1.9, 2.1, 1.8 | 2.8, 3.8, 3.8 | 5, 8, 11 | 2.7, 4.0, 3.7 |
+| Servers | Build | p50 | p99 | p99.9 | Worst second's p99 | Decided per second under overload | CPU wait, s |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 3 x 4 | `078302f7` | 1.35 | 2.9 | 15.0 | 18.1 | 1,330,000 | 0.1 |
+| | New | 1.28 | 2.7 | 4.4 | 3.6 | 1,910,000 | 0.1 |
+| 3 x 8 | `078302f7` | 1.16 | 2.2 | 3.0 | 2.5 | 2,040,000 | 5.9 |
+| | New | 1.18 | 2.1 | 3.6 | 4.1 | 2,170,000 | 1.8 |
+| | `078302f7` | 1.10 | 2.0 | 20.6 | 25.0 | | 0.2 |
+| | New | 1.08 | 2.0 | 5.4 | 21.2 | | 0.9 |
 
-The targets are a p99 of 1.5 ms with every second within 3 on 3 x 4, and 1 ms on 3 x 8. **Both are missed.**
+So the latency and the rate of 3 x 8 are unchanged within the noise, with more rules, and the rate of 3 x 4 rose by 44%.
+
+Three earlier calls, on that and intermediate builds, mostly met hosts that withheld 24 to 420 CPU seconds per turn. There 3 x 8 had a p99 of 2.1 to 8.3 ms at 400,000/s, and decided
+740,000 to 1,790,000/s. In the one quiet turn among them it had a p50 of 0.94 and a p99 of 1.7 ms. The close of a day, on a contended host, had a worst second of 3.1 ms.
 
 ## By phase
 
-A script error lost the trace of those runs. This table is from single runs of the merged code 40 minutes earlier, after a warm-up. Its first column is from the old stages and pacing,
-with the two approximate cells from neighbouring runs.
-Each step counts with its second-fastest replica, because an answer needs two. Microseconds; the CPU wait on the host was 5.8, 1.6 and 0.1 s.
+Means in microseconds, from `benchmarks/hops` over 3 s near the start of the new build's 15 s runs. Each step counts with its second-fastest replica, because an answer needs two.
+The first row is from a trace of an earlier build.
 
-| Phase | Before, 3 x 8: mean | 3 x 8: mean | p99 | 3 x 4: mean | Its slowest 1%: mean | Limit | How the limit was counted |
-|---|--:|--:|--:|--:|--:|--:|---|
-| Due time to stamp | About 500 | 327 | 710 | 300 | 594 | 150 | Half a tick, a hop, and a quarter of a write |
-| To the start of the second write | 126 | 55 | 140 | 53 | 106 | 30 | A hop |
-| The write | 407 | 317 | 615 | 316 | 539 | 200 | [Three bare writers](round-pacing.md#two-writes-in-flight); their p99 is 340 |
-| To the commit | 95 | 75 | 193 | 70 | 92 | 30 | A hop |
-| Order | 312 | 102 | 374 | 177 | 518 | 50 | A hop, and 110 requests at 0.2 us |
-| Risk | 126 | 83 | 258 | 139 | 561 | 45 | A hop, and 110 requests at 0.12 us |
-| Reply | 91 | 92 | 279 | 123 | 287 | 35 | A hop |
-| To the caller | About 120 | 136 | 304 | 127 | 177 | 100 | Half of 20 sends of 7 us, and a hop |
-| **Whole request: p50, p99** | **1,570, 5,342** | **1,141, 2,007** | | **1,242, 2,575** | | **640, 1,000** | The p99 has the disk's, and whole waits for halves |
+| Phase | 3 x 8 | 3 x 4 | Limit | How the limit was counted |
+|---|--:|--:|--:|---|
+| Due time to stamp, and reply to caller | 460 | 430 | 250 | Half a tick, two hops, a quarter of a write, and half of 20 sends |
+| Stamp to the order stage | 592 | 734 | 260 | Two hops, and the [bare write](round-pacing.md#two-writes-in-flight) |
+| Order, with its send | 94 | 188 | 30 | 110 requests at 0.2 us, and a send |
+| To the risk stage | 173 | 205 | 30 | A hop |
+| Risk, with its send | 117 | 136 | 20 | 110 requests at 0.12 us, and a send |
+| Reply, to the end of its 20 sends | 273 | 366 | 50 | A hop, and a few sends |
+| **Whole request: p50, p99** | **1,176, 2,147** | **1,279, 2,691** | **640, 1,000** | The p99 has the disk's, and whole waits for halves |
 
-So 3 x 8 is at about twice the limit in both figures. Of the mean, 27% is the disk, 28% waiting for a datagram or a round to fill, and the rest hops and computing.
-The three machines were not compared with each other. The slowest requests on 3 x 4 arrive in bursts, and queue at the core of the order and risk replicas.
+The three machines' replies left after 1,164, 1,249 and 1,253 us on 3 x 8, and after 1,420, 1,629 and 1,833 on 3 x 4. These means exceed the median, because the sample has the
+seconds in which each risk replica in turn stalled for 5 to 30 ms while its heap grew, [probably for huge pages](huge-pages.md). In a later, warm run the hop to the risk
+stage and that stage took 60 to 95 us together.
 
-| Share of a core, per server | Audit writer | Index writer and merger | C2 | Planner |
-|---|--:|--:|--:|--:|
-| 400,000/s | 10% | 8% | 9% | 1% |
-| 2,000,000/s | 39% | 55% | 12% | 88% |
+## By thread, at saturation
 
-Polling threads spin, so their shares come from profiles. At 400,000/s on the old code, a follower spent 27% of its time in the kernel apart from polling, and a reply
-replica 39%. At saturation the leader sends for 17%, receives for 5%, hashes and copies for 18%, and still polls idly for a fifth. So it is not the limit.
-At 400,000/s the disk takes 22,000 operations and 145 MB per second, half of the bytes for the logs. At 2,000,000/s it takes 600 MB/s.
+From async-profiler on `078302f7`, on 3 x 4 cores of a Xeon at 1,120,000/s, in ns per request. Its cores were shared with builds, and about 1.9 times as slow as the EPYC's.
+
+| Thread | All | Largest parts |
+|---|--:|---|
+| Order | 725 | Decoding 110, SipHash 70, output and fingerprint 70, index 210, sending three copies 97, receiving 61 |
+| Risk | 485 | Prefetching 140, rules 177, receiving three copies 72, sending 53 |
+| Sequencer | 440; the leader 540 | Receiving 130 to 175, sending 110 to 130, the log write 45 |
+| Reply | 330 | Applying 120, sending 125, receiving 45 |
+| Audit writer | 270 | Zstandard 150, writing 90 |
+| Index writer and merger | 260 | Writing 62, gathering 36, sorting 43, merging 62 |
+| **A machine** | **2,650** | The kernel is a fifth. Compilers add 130 in the first half minute |
+
+No method has over 5% of a machine. At 400,000/s on 3 x 4, the order and risk threads take about 30% of their core each, and the compilers 35% of another in the first 10 s.
+
+The stages alone, on the EPYC machine and the current code, took these median ns on days 1 to 5. The first day includes compilation.
+
+| Stage | C2 | C1 only, days 1 and 2 | Targets |
+|---|---|---|---|
+| Order | 236, 223, 225, 234, 234 | 440, 447 | 200; 400 |
+| Risk | 209, 184, 185, 188, 189 | 282, 287 | 120; 200 |
+| Reply | 43, 39, 39, 40, 40 | 69, 71 | 60 |
 
 ## What each change gained by itself
 
 | Change | Gain | Entry |
 |---|---|---|
-| No pacing while the stages have cores | p50 from 1.57 to 1.33 ms | [Round pacing](round-pacing.md#two-writes-in-flight) |
-| The leader sends before it writes | 33 us before the second write | The same |
-| Two writes in flight | About 0.08 ms; not confirmed on noisy hosts | The same |
-| The new stages | Order from 210-250 to 100 us; risk from 110 to 83. Two hosts | |
-| A background core on 3 x 4 | Worst second from 8.0 and 6.9 to 4.3 and 4.4 ms; costs a quarter of the highest rate | [Own core](own-core.md#exclusive-cores) |
-| No spinning on a contended host | p99 from 5.5 to 4.2 ms; costs 0.24 ms at p50 | [Own core](own-core.md#contended-hosts) |
-| The sequencer works on runs; a ring's growth starts no collection | Not timed alone | |
-| Rings for 6 s | A rejoin at such rates was not timed. Their growth costs page faults in the first seconds | |
+| A 4-core server shares its cores from 700,000/s on | 1,160,000 to 1,310,000/s against promotion by waits, on the Xeon. It replaces a switch | [Own core](own-core.md#sharing-the-cores-at-saturation) |
+| No audit compression meanwhile | The writer fell from 32 to 17% of a core, at 1,490,000 and 1,310,000/s | The same |
+| Huge pages for the risk replica's heap | Risk -9%; -18% with 3,000,000 accounts | [Huge pages](huge-pages.md) |
+| Huge pages for the index's ring | Order -2.4%, index writer -4% | The same |
+| Five methods split for inlining | Order -7% | [Inlining](huge-pages.md#inlining) |
+| One descriptor for write-backs | Index writer -5% | The same |
 
-## Higher loads
+[The previous tables](performance-078302f7.md) have the earlier changes, the trace of each phase, and the comparison with the releases.
 
-One short run each, on quiet hosts.
+Not built:
 
-| Load | Result | What limits it |
-|---|---|---|
-| 3 x 8, 2,000,000/s, twice | 1 and 2% refused, p50 7.4 and 4.5 ms. The best seconds had a p99 of 9 ms | That is 90% of the capacity, and each burst adds 8,000 requests in 1 ms. Log writes stalled for 4 to 8 ms |
-| 3 x 8, offered 3,200,000 and 3,500,000/s | 2,200,000/s decided | The risk stage's cache misses, then the order stage. The disk took 710 MB/s |
-| 3 x 4, offered 1,800,000/s | 1,270,000/s, or 1,750,000/s without the pair | Four cores |
-| 3 x 8, 200 gateways at 400,000/s | p50 3.6, p99 7.0 ms | Probably the reply stage's 200 sends per round, and one request datagram per round trip. Two or four made it worse |
-
-The second run at 2,000,000/s had collections of 33 ms while the rings grew, which were then removed.
+- **Planning during the log write.** The order stage applies a round in 66 to 85 us, of which planning is half. Saving 3% of the median would take a second copy of
+  every batch, and rules for when to omit it.
+- **Running the stages during the write** would save up to 0.28 ms. But a replica that applied a truncated entry must reload a checkpoint, and witnesses and
+  digests treat every received entry as committed.
+- **More pacing of background writes.** A trace of the block layer over 13 s at 400,000/s, on a quiet host, had 24 gaps over 400 us among 290,000 operations.
+  An audit or index write was the oldest request in 7 of them. So on such a host they do not set the p99.
 
 ## What stands in the way
 
-- **1 ms:** the limit itself is 1 ms on this disk. The stages could run during the write, which would save up to 0.28 ms, but must then be able to undo a batch.
-- **Every second within 3 ms:** on 3 x 8, nine in ten recorded delays are log writes over 1 ms, on the disk that all servers share. On 3 x 4 most are waits within the pair.
-- **4,000,000/s:** the risk and order stages need about 0.4 us per request in the cluster. Each sender thread also evaluates the gateway of every request, which takes a fifth of its time.
+| Target | Now | What stands in the way |
+|---|---|---|
+| 3 x 8: p99 1 ms | 2.0 to 2.1 | The limit itself is 1 ms on this disk. Half of the median passes between the stamp and the order stage |
+| 3 x 4: p50 0.8, p99 1.5 ms | 1.28, 2.7 | The same, and order and risk work on a burst one after the other, on one core |
+| Every second within 3 ms | 54 of 60 on 3 x 8; 12 of 15 on 3 x 4 | The first seconds, with compilers and growing heaps. The later slow seconds were not traced |
+| 2,000,000/s at a p99 of 3 ms | 5.6, for 6 s | Every 100 ms, 8,000 requests arrive in 1 ms. At a capacity of 2,300,000/s that alone queues for 2.5 ms |
+| 4,000,000/s | 2,170,000 to 2,320,000 | A thread would have 250 ns per request. Risk takes 185 for the stage alone, and its links add half as much |
+| 3 x 4: 2,500,000/s | 1,910,000 | The order thread: 230 ns for the stage alone, and a third more for its links and the kernel |
+| `bursts` within 3 ms | 6.0 | 20,000 requests in 5 ms exceed the capacity by 9,000, which is 4 ms |
+| Twice Aeron Cluster at an MTU of 9,000 | About equal | The rows above. Its highest rate was not measured again: the runs offered too much for their timeout |
+| 1 ms each way: p99 within 1.5 ms of the network | 2.9, so 1.9 above it | The delay adds 1.0 ms to the p50 and 0.9 to the p99; the rest is the first row |
 
-Not measured: Aeron Cluster in turn, runs of 60 s or 5 minutes, other traffic profiles, delayed links and separate machines.
+`brokerage` traffic saturates 3 x 8 at 600,000/s; that was not profiled. The delay came from a relay between TUN devices that keeps UDP segmentation. One that forwards single packets
+had a p50 of 12.8 ms, on a contended host.
 
-## The final code in turn with `5851d0f4`
-
-Three rounds on an AMD EPYC machine, every answer checked. The first columns are 20 s at 400,000 requests/s on 3 x 4, from the first second, with a socket per
-gateway, in ms. The new build then ran 8 s on 3 x 8 at an offered 2,600,000/s, and the stages alone, so its CPU wait covers all three.
-
-| Build | p50 | p99 | Worst second's p99 | CPU wait on the host, s | Decided per second on 3 x 8 | Order, risk and reply alone, median ns |
-|---|--:|--:|--:|--:|--:|---|
-| `5851d0f4` | 1.86 | 4.07 | 7.6 | 0.3 | | |
-| New | 1.30 | 2.63 | 3.2 | 147 | 1,320,000 | 285, 181, 43 |
-| `5851d0f4` | 2.23 | 7.49 | 17.9 | 4.1 | | |
-| New | 1.69 | 3.60 | 4.9 | 22 | 2,010,000 | 253, 168, 39 |
-| `5851d0f4` | 1.57 | 2.72 | 5.7 | 0.1 | | |
-| New | 1.14 | 2.34 | 4.5 | 0.2 | 2,490,000 | 253, 171, 39 |
-
-The stages' figures are of the first day, with all three on one thread. The highest rate follows the host's contention.
+Not measured on this code: 5 minutes at 2,000,000/s, whose audit records and indexes would take 90 GB of the one disk, a late day, 200 gateways and separate machines.

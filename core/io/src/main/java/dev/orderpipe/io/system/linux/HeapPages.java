@@ -44,7 +44,8 @@ public final class HeapPages {
     HeapPages pages =
         new HeapPages(
             address -> {
-              LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(getDelayMs(slot, System.currentTimeMillis())));
+              LockSupport.parkNanos(
+                  TimeUnit.MILLISECONDS.toNanos(getDelayMs(slot, System.currentTimeMillis())));
               MemoryPages.collapsePages(address, HUGE_PAGE_BYTES);
               LockSupport.parkNanos(PAUSE_NS);
             });

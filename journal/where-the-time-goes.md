@@ -101,7 +101,10 @@ Not built:
 | Twice Aeron Cluster at an MTU of 9,000 | About equal | The rows above. Its highest rate was not measured again: the runs offered too much for their timeout |
 | 1 ms each way: p99 within 1.5 ms of the network | 2.9, so 1.9 above it | The delay adds 1.0 ms to the p50 and 0.9 to the p99; the rest is the first row |
 
-`brokerage` traffic saturates 3 x 8 at 600,000/s; that was not profiled. The delay came from a relay between TUN devices that keeps UDP segmentation. One that forwards single packets
+`brokerage` traffic saturated 3 x 8 at 600,000/s, in a run of 4 s that was not profiled. Its risk stage alone takes 750 ns on the busy Xeon, about twice the standard
+traffic's time, which would allow about twice that rate. The heap grew by about 90 bytes per request there, so page faults and the moves to huge pages are suspects, as is the generator.
+
+The delay came from a relay between TUN devices that keeps UDP segmentation. One that forwards single packets
 had a p50 of 12.8 ms, on a contended host.
 
 Not measured on this code: 5 minutes at 2,000,000/s, whose audit records and indexes would take 90 GB of the one disk, a late day, 200 gateways and separate machines.

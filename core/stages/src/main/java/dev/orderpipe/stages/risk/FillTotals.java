@@ -1,5 +1,7 @@
 package dev.orderpipe.stages.risk;
 
+import static dev.orderpipe.stages.table.LongTable.ABSENT;
+
 import dev.orderpipe.protocol.record.CancelDecisions;
 import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.stages.table.LongTable;
@@ -7,8 +9,9 @@ import dev.orderpipe.stages.table.RowCursor;
 
 /**
  * The sums of the fills of the orders that are no longer open, by the key and date of each name. An
- * order without fills has no row. The sums are only reported, so a full table evicts its oldest
- * row, which affects no decision. It has a cursor on the order that was selected last.
+ * order without fills or replaces has no row. The rows of one order form a circular list. The sums
+ * are only reported, so a full table evicts its oldest row, which affects no decision. It has a
+ * cursor on the order that was selected last.
  */
 final class FillTotals {
   /** A total that has overflowed, or that was not stored before an upgrade. */
@@ -23,13 +26,16 @@ final class FillTotals {
   /** Where the row was created. */
   private static final int SEQUENCE = 4;
 
-  /** The code of an {@link Origin}. */
+  /** The code of an {@link Origin}, below the next row of the list plus 1, or 0 without one. */
   private static final int ORIGIN = 5;
 
   static final int COLUMN_COUNT = 6;
 
   /** Is added to the origin if the key is that of a replace. */
   private static final int IS_REPLACE_NAME = 4;
+
+  private static final int ORIGIN_MASK = IS_REPLACE_NAME - 1;
+  private static final int MAX_NAME_COUNT = 3;
 
   /** What has created a row. The codes are part of the snapshot format. */
   enum Origin {
@@ -114,12 +120,14 @@ final class FillTotals {
     }
     cursor.setValue(QUANTITY, addQuantity(getQuantity(), fill.getQuantity()));
     cursor.setValue(VALUE, addValue(getValue(), fill));
+    copyToOtherNames();
   }
 
   void subtractBust(ForwardedRequest bust) {
     if (!cursor.isAbsent()) {
       cursor.setValue(QUANTITY, subtractQuantity(getQuantity(), bust.getQuantity()));
       cursor.setValue(VALUE, getQuantity() == 0 ? 0 : subtractValue(getValue(), bust));
+      copyToOtherNames();
     }
   }
 
@@ -132,7 +140,7 @@ final class FillTotals {
   }
 
   boolean hasOrigin(Origin origin) {
-    return (cursor.getValue(ORIGIN) & ~IS_REPLACE_NAME) == origin.code;
+    return (cursor.getValue(ORIGIN) & ORIGIN_MASK) == origin.code;
   }
 
   boolean isReplaceName() {
@@ -144,12 +152,54 @@ final class FillTotals {
     cursor.addToValue(ORIGIN, IS_REPLACE_NAME);
   }
 
+  /**
+   * Follows {@link #storeTotals}, adds its row to the list of {@code otherRow}, and returns it.
+   *
+   * @param otherRow is that of another name of the order, or {@link LongTable#ABSENT}
+   */
+  int linkName(int otherRow) {
+    int row = cursor.getRow();
+    if (otherRow != ABSENT) {
+      int nextRow = getNextRow(otherRow);
+      setNextRow(otherRow, row);
+      setNextRow(row, nextRow);
+    }
+    return row;
+  }
+
   long getQuantity() {
     return cursor.getValue(QUANTITY);
   }
 
   long getValue() {
     return cursor.getValue(VALUE);
+  }
+
+  /** Does nothing if a row of the list was reused, since the list then does not return. */
+  private void copyToOtherNames() {
+    int firstRow = cursor.getRow();
+    int row = getNextRow(firstRow);
+    for (int i = 1; i < MAX_NAME_COUNT && row != firstRow; i++) {
+      row = getNextRow(row);
+    }
+    if (row == firstRow) {
+      long quantity = getQuantity();
+      long value = getValue();
+      while (cursor.moveTo(getNextRow(cursor.getRow())).getRow() != firstRow) {
+        cursor.setValue(QUANTITY, quantity);
+        cursor.setValue(VALUE, value);
+      }
+    }
+  }
+
+  private int getNextRow(int row) {
+    int link = (int) (table.getValue(row, ORIGIN) >>> Integer.SIZE);
+    return link == 0 ? row : link - 1;
+  }
+
+  private void setNextRow(int row, int nextRow) {
+    int origin = (int) cursor.moveTo(row).getValue(ORIGIN);
+    cursor.setValue(ORIGIN, ((nextRow + 1L) << Integer.SIZE) | origin);
   }
 
   private static long computeValue(ForwardedRequest event) {

@@ -391,6 +391,7 @@ final class OpenOrders extends OrderRows {
   }
 
   private void removeOrder(Origin origin, long sequence) {
+    // Without totals, a status query reports an order that was cancelled without fills.
     if (getFilledQuantity() != 0 || getReplaceRow() != ABSENT) {
       removeHistory(origin, sequence);
     }
@@ -405,18 +406,17 @@ final class OpenOrders extends OrderRows {
 
   private void removeHistory(Origin origin, long sequence) {
     int row = getReplaceRow();
-    if (hasFlag(IS_REPLACE_PENDING)) {
-      int pendingRow = row;
-      row = replaces.selectRow(pendingRow).getPreviousRow();
-      removeName(pendingRow, origin, sequence);
+    int totalsRow = ABSENT;
+    while (row != ABSENT) {
+      int previousRow = replaces.selectRow(row).getPreviousRow();
+      removeName(row, origin, sequence);
+      totalsRow = fills.linkName(totalsRow);
+      row = previousRow;
     }
-    removeName(row, origin, sequence);
-    // Without a row, a status query reports an order that was cancelled without fills.
-    if (getFilledQuantity() != 0) {
-      fills.selectOrder(getRowKey(), getKeyLow(), getEpochDay());
-      fills.storeTotals(origin, getFilledQuantity(), getFilledValue(), sequence);
-      setFillTotals(0, 0);
-    }
+    fills.selectOrder(getRowKey(), getKeyLow(), getEpochDay());
+    fills.storeTotals(origin, getFilledQuantity(), getFilledValue(), sequence);
+    fills.linkName(totalsRow);
+    setFillTotals(0, 0);
   }
 
   /** Removes the replace in {@code row}, unless that is {@link LongTable#ABSENT}. */

@@ -56,7 +56,16 @@ final class FillTotalsModel {
 
   private record Name(long key, int day) {}
 
-  private record ClosedOrder(OrderStatus status, Totals totals) {}
+  /** All last names of the order share one instance. */
+  private static final class ClosedOrder {
+    final OrderStatus status;
+    Totals totals;
+
+    ClosedOrder(OrderStatus status, Totals totals) {
+      this.status = status;
+      this.totals = totals;
+    }
+  }
 
   private final Map<Long, Totals> totalsBySequence = new HashMap<>();
   private final Map<Name, ClosedOrder> closedOrders = new HashMap<>();
@@ -75,7 +84,7 @@ final class FillTotalsModel {
       if (closed == null) {
         namesWithUnmatchedFills.add(name);
       } else {
-        closedOrders.put(name, new ClosedOrder(closed.status, closed.totals.addEvent(request)));
+        closed.totals = closed.totals.addEvent(request);
       }
     } else {
       long sequence = order.getState().sequence();
@@ -117,7 +126,9 @@ final class FillTotalsModel {
         && !namesWithUnmatchedFills.contains(new Name(key, day))
         && status != OrderStatus.CLOSED
         && (status != order.status || !order.totals.matches(state))) {
-      throw new CheckFailure(FillTotalsModel.class, "got " + state + ", expected " + order);
+      throw new CheckFailure(
+          FillTotalsModel.class,
+          "got " + state + ", expected " + order.status + " with " + order.totals);
     }
   }
 }

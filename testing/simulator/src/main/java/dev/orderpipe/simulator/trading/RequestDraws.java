@@ -23,6 +23,7 @@ import dev.orderpipe.workload.model.ModelAccount;
 import dev.orderpipe.workload.model.ModelOrder;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,6 +52,7 @@ public final class RequestDraws {
 
   private final List<Choice> choices = new ArrayList<>();
   private final List<Attempt> attempts = new ArrayList<>();
+  private final Map<Long, List<Attempt>> fillsByAccount = new HashMap<>();
   private final Request request = new Request();
   private final RandomGenerator random;
   private final ValueDraws values;
@@ -203,6 +205,13 @@ public final class RequestDraws {
 
   private Request drawOrderEvent(RecordType type, Partition partition) {
     RequestValues event = createValues(type, partition);
+    List<Attempt> fills = fillsByAccount.computeIfAbsent(account, _ -> new ArrayList<>());
+    if (type == RecordType.BUST && !fills.isEmpty() && random.nextBoolean()) {
+      return repeatFill(
+          event, fills.get(fills.size() - Draws.drawLogUniform(random, 1, fills.size())));
+    } else if (type == RecordType.FILL && !fills.isEmpty() && random.nextInt(10) == 0) {
+      return repeatFill(event, fills.getLast());
+    }
     List<TradingChecker.OrderName> names =
         partition.checker.getTradingChecker().listOrderNames(account);
     ModelOrder.State order = null;
@@ -234,7 +243,21 @@ public final class RequestDraws {
     }
     event.variant =
         type == RecordType.VENUE_REJECT ? random.nextInt(RejectSubject.values().length) : 0;
-    return sendNew(event, orderId);
+    Request drawn = sendNew(event, orderId);
+    if (type == RecordType.FILL) {
+      fills.add(attempts.getLast());
+    }
+    return drawn;
+  }
+
+  /** Sends {@code event}, a bust or another fill, with the values of {@code fill}. */
+  private Request repeatFill(RequestValues event, Attempt fill) {
+    event.orderDay = fill.values.orderDay;
+    event.symbol = fill.values.symbol;
+    event.side = fill.values.side;
+    event.quantity = fill.values.quantity;
+    event.priceOrAmount = fill.values.priceOrAmount;
+    return sendNew(event, fill.orderId);
   }
 
   private Request drawTransfer(RecordType type, Partition partition) {

@@ -7,6 +7,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [A broker's rules in the risk stage](broker-rules.md)
 - [A core for each node of a small server](own-core.md)
 - [A leader that is slow but alive](slow-leader.md)
+- [A rejoin at peak load, with a late day's state](rejoin-at-peak.md)
 - [A request's key is a function of its bytes](request-identity-by-date.md)
 - [A sequencer that is reverted together with its proof](reverted-sequencer.md)
 - [A standby site is a whole partition that copies the log](standby-learners.md)
@@ -110,6 +111,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [Warming up on a private pipeline](warm-up.md)
 - [What a backup holds](backup.md)
 - [Where the time goes in 0.4.0](where-the-time-goes.md)
+- [Where the time went at `078302f7`](performance-078302f7.md)
 
 ## Bugs
 

@@ -79,6 +79,7 @@
        in this view) and requestLimit (the credit: send only numbers below it) count. The client
        sends again from nextRequestNumber in a higher view, and if gap is 1. To detect a lost tail it
        sends Requests without records. -->
+  <!-- Two of these can share a datagram, which must fit the 548 bytes of the smallest IPv4 path. -->
   <sbe:message name="SessionStatus" id="10">
     <field name="view" id="1" type="int64"/>
     <field name="leaderSlot" id="2" type="int8"/>
@@ -97,8 +98,8 @@
     <field name="endOfDaySequence" id="57" type="int64"/>
     <field name="endOfDayMicros" id="52" type="int64"/>
     <field name="clusterTimeMicros" id="51" type="int64" presence="optional"/>
-    <field name="accountCount" id="54" type="int64"/>
-    <field name="openOrderLimit" id="55" type="int64"/>
+    <field name="accountCount" id="54" type="uint32"/>
+    <field name="openOrderLimit" id="55" type="uint32"/>
     <field name="maxUndatedIds" id="58" type="int64"/>
     <field name="sessionId" id="10" type="uint16"/>
     <field name="sessionNumber" id="11" type="int64"/>

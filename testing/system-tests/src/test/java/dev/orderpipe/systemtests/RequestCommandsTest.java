@@ -52,8 +52,8 @@ class RequestCommandsTest {
   void submitPrintsEachDecisionAndSendsNothingMalformed() throws Exception {
     String order = "order --account 5 --id A-1 --symbol X --side sell --quantity 3 --price ";
     assertThat(submitRequest("deposit --account 5 --amount 100", 0).output()).contains("accepted");
-    assertThat(submitRequest(order + "8.50001", 2).errorOutput())
-        .contains("8.50001", "more than 4 decimals");
+    assertThat(submitRequest(order + "8.5000001", 2).errorOutput())
+        .contains("8.5000001", "more than 6 decimals");
     assertThat(submitRequest(order + "8.5", 0).output()).contains("accepted");
     assertThat(submitRequest(order + "9", 0).output()).contains("rejected", "id_conflict");
     assertAccount(5, "100.0000", "25.5000");

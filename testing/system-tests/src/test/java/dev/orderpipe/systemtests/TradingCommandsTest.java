@@ -92,7 +92,7 @@ class TradingCommandsTest {
   }
 
   private String runCommand(String line) throws Exception {
-    String[] words = line.split(" ");
+    String[] words = line.split(" ", -1);
     return fixture
         .runCommand(words[0], Arrays.copyOfRange(words, 1, words.length))
         .assertExitCode(0)

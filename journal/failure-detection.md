@@ -91,6 +91,12 @@ other follower's marks remain. A Monte Carlo model of the sums, 500 trials per c
 The middle column was built. The last would let one burst count twice. Permanent probes would cost what the speed work saved, so they
 start at the first loss, and leave in one segmented send per heartbeat. They also make an innocent node's sum decay sooner.
 
+## The rest of a lossy machine
+
+A reply replica sends so little that its first loss, which starts the probes, can take seconds. So for 1 s after an ejection for loss, the other two sequencers
+also probe the remaining nodes of that slot in turn. In the simulator at 300 requests/s, all four nodes were ejected after 2.1 s on average instead of 2.9. The longest
+wait for the next ejection was 1.6 s in 200 seeds, against 3.2 s in 60.
+
 ## Losses that were reported 13 s late
 
 Two loss scenarios of the system tests ejected a second, healthy node. The first guesses were reordering on a busy loopback interface

@@ -261,6 +261,11 @@ final class LossMatrix {
     return inbound.scores[node.index()].hasNewLoss() || outbound.scores[node.index()].hasNewLoss();
   }
 
+  /** Returns whether probes of {@code node} would only measure a loss of the whole network. */
+  boolean hasBackgroundLoss(NodeId node) {
+    return getBackground(node).isPresentFor(node);
+  }
+
   @Nullable NodeId findInboundSuspect() {
     return inbound.findSuspect();
   }

@@ -2,6 +2,7 @@ package dev.orderpipe.control.health;
 
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.EjectionCause;
 import dev.orderpipe.protocol.transport.LossProbes;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +22,8 @@ public final class LossProber {
 
   private static final int MAX_CONSECUTIVE_ROUNDS = 50;
 
+  private static final long NEIGHBOR_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
+
   private final NodeId self;
   private final int ticksPerRound;
   private final ClusterMonitor monitor;
@@ -31,6 +34,8 @@ public final class LossProber {
   private long bucketFullNs;
   private long nextLossyRoundNs;
   private int lossEjectionCount;
+  private long neighborEndNs;
+  private int neighborIndex;
 
   public LossProber(
       NodeId self,
@@ -59,6 +64,9 @@ public final class LossProber {
     if ((receiver != null || sender != null) && tryTakeToken(nowNs)) {
       sendRound(receiver, sender);
     }
+    if (nowNs < neighborEndNs) {
+      probeNextNeighbor();
+    }
     if (nowNs >= nextLossyRoundNs) {
       nextLossyRoundNs = nowNs + REFILL_INTERVAL_NS;
       probeLossyNodes();
@@ -77,6 +85,36 @@ public final class LossProber {
         sendRound(receiver, sender);
       }
     }
+  }
+
+  /**
+   * A node in the slot of one that was just ejected for loss may share its machine. A reply replica
+   * sends so little that it would otherwise take seconds to become a suspect.
+   */
+  private void probeNextNeighbor() {
+    for (int i = 0; i < NodeId.COUNT; i++) {
+      neighborIndex = (neighborIndex + 1) % NodeId.COUNT;
+      NodeId node = NodeId.ALL.get(neighborIndex);
+      NodeId receiver = keepIfNeighbor(node, EjectionCause.INBOUND_LOSS);
+      NodeId sender = keepIfNeighbor(node, EjectionCause.OUTBOUND_LOSS);
+      if (receiver != null || sender != null) {
+        sendRound(receiver, sender);
+        return;
+      }
+    }
+  }
+
+  private @Nullable NodeId keepIfNeighbor(NodeId node, EjectionCause cause) {
+    boolean hasLossyNeighbor = false;
+    for (Role role : Role.ALL) {
+      hasLossyNeighbor |= ejectionCauses.apply(NodeId.of(role, node.slot())) == cause;
+    }
+    return hasLossyNeighbor
+            && node.slot() != self.slot()
+            && ejectionCauses.apply(node) == EjectionCause.NONE
+            && !monitor.getLosses().hasBackgroundLoss(node)
+        ? keepIfEjectable(node)
+        : null;
   }
 
   private void sendRound(@Nullable NodeId receiver, @Nullable NodeId sender) {
@@ -126,6 +164,7 @@ public final class LossProber {
     }
     if (lossEjectionCount > previousCount) {
       bucketFullNs = nowNs;
+      neighborEndNs = nowNs + NEIGHBOR_DURATION_NS;
     }
   }
 

@@ -45,6 +45,12 @@ On entering it, the gateway refuses its queued requests, and then keeps half a w
 
 A load that creeps beyond the capacity is still refused only after `maxQueueDelay`. Until a gateway refuses, a saturated leader can still hand over.
 
+## Runs
+
+[The manual](../docs/faults.md#overload) has the final runs, which miss the targets. In an instrumented run, most gateways settled within 200 ms at a round trip of 11 ms and a queue
+of under 15 ms. The busiest took 0.9 s to send the cancels that it had queued in the first 100 ms. One thread cannot generate a flood, because it sends less the more it is served,
+so that gateway probably kept its whole window. Without the shared allowance, the others' p99 was 6.8 ms with 1,024, and 7.6 ms with 512 on a contended host.
+
 ## Clients of one gateway
 
 A gateway's requests keep their order, so a flooding FIX session kept up to 16,384 requests in front of the others. A queue per client would have to copy

@@ -105,6 +105,7 @@ code costs nothing, the longest delay is 14.3 to 15.0 ms. So 15 to 20 ms pass af
 
 A resumed leader also caused a second view change, which cost 23 and 25 ms. It read the peers' old suspicions, saw that neither received from it, and entered its own next view.
 It now ignores suspicions that do not name its new incarnation. Applying that to followers too blocked a view change while one disk was stalled.
+Afterwards, two pauses and a kill gave 33, 29 and 31 ms, and a p99 of 3.7, 2.5 and 5.3 ms in the next second. A kill at 1,300,000/s gave 39 and 10.0 ms.
 
 ## A paused follower
 

@@ -11,7 +11,7 @@ final class ModelShortFills {
   private static final int MAX_RECORD_COUNT = 65_536;
 
   /** The values of a fill that its bust repeats. */
-  record Key(
+  record FillKey(
       long account,
       long orderKey,
       int orderDay,
@@ -19,8 +19,8 @@ final class ModelShortFills {
       boolean isBuy,
       long quantity,
       long price) {
-    static Key of(RequestValues event, ModelAccount account, ModelSymbol symbol, Side side) {
-      return new Key(
+    static FillKey of(RequestValues event, ModelAccount account, ModelSymbol symbol, Side side) {
+      return new FillKey(
           account.id,
           event.orderKey,
           event.orderDay,
@@ -51,21 +51,21 @@ final class ModelShortFills {
     }
   }
 
-  private final SequencedMap<Key, Change> changes = new LinkedHashMap<>();
+  private final SequencedMap<FillKey, Change> changes = new LinkedHashMap<>();
 
   /** Returns what a bust with these values reverses. */
-  Change findChange(Key key) {
+  Change findChange(FillKey key) {
     return changes.getOrDefault(key, Change.NONE).limitQuantity(key.quantity);
   }
 
-  void addFill(Key key, Change change) {
+  void addFill(FillKey key, Change change) {
     changes.merge(key, change, ModelShortFills::addChanges);
     if (changes.size() > MAX_RECORD_COUNT) {
       changes.pollFirstEntry();
     }
   }
 
-  void subtractBust(Key key) {
+  void subtractBust(FillKey key) {
     Change reversed = findChange(key);
     changes.computeIfPresent(
         key,

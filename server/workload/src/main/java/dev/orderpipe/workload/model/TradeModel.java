@@ -5,7 +5,7 @@ import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.workload.RequestValues;
 import dev.orderpipe.workload.model.ModelShortFills.Change;
-import dev.orderpipe.workload.model.ModelShortFills.Key;
+import dev.orderpipe.workload.model.ModelShortFills.FillKey;
 
 /** Fills, busts and loads of positions. One that overflows is undone. */
 final class TradeModel {
@@ -58,7 +58,7 @@ final class TradeModel {
             side,
             account,
             position,
-            shortFills.findChange(Key.of(event, account, symbol, side)));
+            shortFills.findChange(FillKey.of(event, account, symbol, side)));
       }
       account.addFilledExposure(position.collateral - savedPosition.collateral);
     } catch (ArithmeticException _) {
@@ -72,13 +72,13 @@ final class TradeModel {
     }
     if (event.type == RecordType.BUST) {
       if (account.isCash) {
-        shortFills.subtractBust(Key.of(event, account, symbol, side));
+        shortFills.subtractBust(FillKey.of(event, account, symbol, side));
       }
       return Reason.OK;
     }
     if (position.shortQuantity != savedPosition.shortQuantity) {
       shortFills.addFill(
-          Key.of(event, account, symbol, side), Change.between(savedPosition, position));
+          FillKey.of(event, account, symbol, side), Change.between(savedPosition, position));
     }
     if (order == null) {
       return Reason.LATE_FILL;

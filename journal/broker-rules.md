@@ -4,7 +4,7 @@
 
 Cash accounts, an order's whole life and the controls add sums that depend on open orders: a position's claims, and the exposures of a group and the firm.
 An end of day and a mass cancel must still take constant time, every table needs a bound, and standard traffic must not get slower.
-**Brokerage traffic costs the stage 3.5 times as much as standard traffic, and standard traffic still misses its target of 120 ns.**
+**Brokerage traffic costs the stage over 3 times as much as standard traffic, and standard traffic still misses its target of 120 ns.**
 
 ## Decisions
 
@@ -43,7 +43,12 @@ A bust repeats its fill's values, which do not say how the fill was divided betw
 | Columns in the order's fill totals | One order's fills can differ, and evictions depend on the sweep, so no model could predict a decision |
 | **A table of the fills that changed a short position, by the hash of their values** | Exact also after other fills, and for the collateral. Other fills do not touch it |
 
-The table has a fixed 65,536 rows, which fit the spare memory and let the model predict its evictions. A limit that follows the memory would add about 4 bytes per open order.
+The simulator's busts had random values, so none would have found a record. Half of them now repeat an earlier fill, and a stage that ignores the records fails 27 of 60 seeds.
+
+The names of a closed order had separate totals, so a late fill counted only under the ID that it used. Their rows now form a circular list in a spare half of a column,
+which costs a row for the own ID of a replaced order without fills.
+
+The table of fills has a fixed 65,536 rows, which fit the spare memory and let the model predict its evictions. A limit that follows the memory would add about 4 bytes per open order.
 
 ## Speed
 
@@ -59,8 +64,9 @@ separate runs differ by 1.7 times with the core's other hardware thread. `078302
 | `PlainOrderPath`, and one hash update per removal | 412, 345 | 340 | |
 | Huge pages for the heap; windows reuse their rows in place | 299, 312 after | 309, 318 | 977 after |
 | The same with C1 only | 442, 445 after | 486, 486 | |
+| Prefetching for requests that name a replace; no index prefetch for a position that stays; no update of a group by 0 | 308, 307 | | 1,008, 977; and 988, 952 |
 
-At the end, each on its own two cores: `078302f7` 286 to 318, standard 232 to 279, and brokerage 895 to 947.
+Before the last row, each on its own two cores: `078302f7` 286 to 318, standard 232 to 279, and brokerage 895 to 947.
 
 | Tried, not kept | Standard | Brokerage |
 |---|---|---|
@@ -72,6 +78,9 @@ At the end, each on its own two cores: `078302f7` 286 to 318, standard 232 to 27
 I guessed that mispredicted probes were the cost, and the new index gained 4%. The machine has no performance counters, so I single-stepped the
 benchmark with `ptrace` and counted: a standard request took 1,860 instructions with the rules and 1,420 with the shortcut, and a brokerage request about 4,100. No method
 has over 11%. A reference costs 5 instructions with its barrier and null check, an array element 3 more, and a call about 20. A third of the time is in the prefetch passes.
+
+A later profile of brokerage traffic (7,246 samples) was as flat: no call site has over 4%. The windows of duplicates take about 12%, mostly for two index updates
+per order, and the lookups of the client's and the group's controls 4%. The last row of the first table is all that it gained, 3%, and its three parts were not timed apart.
 
 So no local change reaches 120 ns, or 70% of the standard's rate where this stage is the limit. The candidates, none of them built:
 

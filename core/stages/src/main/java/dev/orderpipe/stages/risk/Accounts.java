@@ -367,7 +367,7 @@ final class Accounts extends RowCursor {
 
   private void addToOuterExposures(int part, long difference) {
     firm.add(part, difference);
-    if (hasGroup()) {
+    if (difference != 0 && hasGroup()) {
       addToGroup(part, difference);
     }
   }

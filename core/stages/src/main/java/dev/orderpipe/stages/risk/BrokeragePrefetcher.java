@@ -4,7 +4,6 @@ import static dev.orderpipe.stages.table.RowPrefetcher.MAX_KEY_COUNT;
 
 import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.protocol.record.Side;
-import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowPrefetcher;
 
 /**
@@ -18,6 +17,8 @@ final class BrokeragePrefetcher {
   private final RowPrefetcher positions;
   private final RowPrefetcher replaces;
   private final RowPrefetcher duplicates;
+  private final RowPrefetcher fillTotals;
+  private final Positions position;
 
   // Selections of the records. An element is written before it is known to count.
   private final int[] newOrderIndexes = new int[MAX_KEY_COUNT + 1];
@@ -35,6 +36,8 @@ final class BrokeragePrefetcher {
     positions = new RowPrefetcher(state.tables.positions());
     replaces = new RowPrefetcher(state.tables.replaces());
     duplicates = new RowPrefetcher(state.tables.duplicates());
+    fillTotals = new RowPrefetcher(state.tables.fillTotals());
+    position = state.createPositionCursor();
   }
 
   boolean isNeeded() {
@@ -48,6 +51,7 @@ final class BrokeragePrefetcher {
     selectRequests(requests, count);
     if (state.replaces.getCount() > 0) {
       loadReplaces(requests);
+      loadReplaceNames(requests);
     }
     loadInstruments(requests);
     if (state.controls.mayLimitDuplicates()) {
@@ -76,7 +80,10 @@ final class BrokeragePrefetcher {
     namingCount = otherCount;
   }
 
-  /** A new order searches the replaces for its ID, as does a request that has found no order. */
+  /**
+   * A new order searches the replaces for its ID, as does a request that has found no order. The
+   * latter gets that replace's order as its candidate, and may store the totals of both names.
+   */
   private void loadReplaces(PlannedRequest[] requests) {
     for (int i = 0; i < newOrderCount; i++) {
       keys[i] = requests[newOrderIndexes[i]].getKeyHigh();
@@ -86,16 +93,35 @@ final class BrokeragePrefetcher {
     for (int i = 0; i < namingCount; i++) {
       PlannedRequest request = requests[namingIndexes[i]];
       keys[count] = request.getKeyHigh();
+      rows[count] = namingIndexes[i];
       count += request.orderRow >>> (Integer.SIZE - 1);
     }
     replaces.loadIndexEntries(keys, count);
+    fillTotals.loadIndexEntries(keys, count);
     int[] replaceRows = replaces.findCandidateRows();
     replaces.loadRows(replaceRows, count);
     for (int i = 0; i < count; i++) {
       keys[i] = state.replaces.selectRow(replaceRows[i]).getOrderRowKey();
     }
     orders.loadIndexEntries(keys, count);
-    orders.loadRows(orders.findCandidateRows(), count);
+    fillTotals.loadIndexEntries(keys, count);
+    int[] orderRows = orders.findCandidateRows();
+    orders.loadRows(orderRows, count);
+    for (int i = 0; i < count; i++) {
+      requests[rows[i]].orderRow = orderRows[i];
+    }
+  }
+
+  /** A replace searches both tables for its own ID. */
+  private void loadReplaceNames(PlannedRequest[] requests) {
+    int replaceCount = 0;
+    for (int i = 0; i < namingCount; i++) {
+      PlannedRequest request = requests[namingIndexes[i]];
+      keys[replaceCount] = OrderRows.toRowKey(request.getOwnKeyHigh());
+      replaceCount += isEqual(request.type, ForwardedRequest.REPLACE_CODE);
+    }
+    orders.loadIndexEntries(keys, replaceCount);
+    replaces.loadIndexEntries(keys, replaceCount);
   }
 
   private void loadInstruments(PlannedRequest[] requests) {
@@ -136,7 +162,7 @@ final class BrokeragePrefetcher {
     }
   }
 
-  /** The end of an order changes its position's row, and often removes it. */
+  /** The end of an order changes its position's row, and may remove it if its quantity is 0. */
   private void loadOrderPositions(PlannedRequest[] requests) {
     for (int i = 0; i < namingCount; i++) {
       rows[i] = requests[namingIndexes[i]].orderRow;
@@ -156,11 +182,12 @@ final class BrokeragePrefetcher {
     }
     positions.loadRows(rows, count);
     positions.loadRowEnds(rows, count);
-    LongTable table = state.tables.positions();
+    int emptyCount = 0;
     for (int i = 0; i < count; i++) {
-      keys[i] = table.getValue(rows[i], 0);
+      keys[emptyCount] = position.moveTo(rows[i]).getValue(0);
+      emptyCount += (int) ((position.getQuantity() - 1) >>> (Long.SIZE - 1));
     }
-    positions.loadIndexEntries(keys, count);
+    positions.loadIndexEntries(keys, emptyCount);
   }
 
   /** Returns 1 or 0, for two codes of types. */

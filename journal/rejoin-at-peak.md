@@ -65,6 +65,34 @@ and the risk rows became a fifth wider after the second row. **Old and new were 
 
 The seconds' p99 was typically 7 to 20 ms during a rejoin after a kill, and 10 to 160 ms during the copy to empty disks. Erasing those disks stalls the shared one for up to 0.9 s.
 
+## The fixed fault schedule on `c2a8ddaa`
+
+One run of `short-gaps.csv` with the [documented commands](../testing/verification/README.md#on-one-machine): 37,500,000 requests at 75,000/s, seed 1, `dedicated`, 4 cores per server.
+It had 16 cores of the Xeon VM. A full build and test run also used them during about the first two minutes of load, and other work shared the disk throughout. The load average was 15 to 37.
+
+**No answer was wrong, but the run failed.** The checker also compared 682 account samples and 13,228 digests.
+
+| Violation | Measured | Limit |
+|---|--:|--:|
+| P6: the longest delay in `kill-replicas`, which overlapped that test run. No request was undecided | 143 ms | 100 ms |
+| P10: `risk-1`, `risk-2` and `risk-3` | 1,542, 1,542 and 1,577 MiB | 1,474 MiB |
+| P10: `sequencer-3` | 465 MiB | 430 MiB |
+| `run_schedule.py` exited with 1: the injection or repair of `old-disk` was late, so `faults.csv` is inaccurate for that fault | 9.0 s | 1.5 s |
+
+Every other step was within 0.07 s of its time. P5 and P9 held, unlike in [the runs on overloaded cores](independent-check.md#after-the-rewrite-of-the-stages). The memory excess
+recurred, so overload does not explain it. No violation was traced. No fault delayed a decided request by more than 182 ms, and only the six faults that expect refusals had any.
+
+| Fault | All nodes active after, s |
+|---|--:|
+| `kill-replicas` | 3.9 |
+| `kill-machine` | 5.9, 9.1 |
+| `power-loss` | 5.9, 8.7 |
+| `power-loss-all`; with an empty disk | 7.0; 13.3 |
+| `kill-other-machines` | 7.7 |
+| `empty-disk` | 10.4 |
+| `old-disk`, from its scheduled end | 18.1 |
+| All others | At most 2.7 |
+
 ## Failures and wrong guesses
 
 - **Deferring merges first made it worse.** The filter still waited for them, so it was never built: a cold start replayed at 1.4 us per request. After that fix it still

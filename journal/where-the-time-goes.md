@@ -1,7 +1,7 @@
 # Where the time goes in 0.4.0
 
 The main job is 400,000 requests/s of standard traffic on `benchmarks/run-lan`, with a socket per gateway. Every answer was checked.
-[Performance](../docs/performance.md) has the current figures. They are from `c6f5435f`, on one 32-core AMD EPYC VM with one disk. The pause between huge pages was lengthened afterwards.
+[Performance](../docs/performance.md) has the current figures. Unless noted, they are from `c6f5435f`, on one 32-core AMD EPYC VM with one disk. The pause between huge pages was lengthened afterwards.
 
 ## In turn with `078302f7`
 
@@ -17,10 +17,39 @@ not three. The CPU wait on the host covers the whole turn.
 | | `078302f7` | 1.10 | 2.0 | 20.6 | 25.0 | | 0.2 |
 | | New | 1.08 | 2.0 | 5.4 | 21.2 | | 0.9 |
 
-So the latency and the rate of 3 x 8 are unchanged within the noise, with more rules, and the rate of 3 x 4 rose by 44%.
+So the latency and the rate of 3 x 8 are unchanged within the noise, with more rules, and the rate of 3 x 4 rose by 44% in that one pair. The [repetition](#three-turns-with-c2a8ddaa) does not confirm that gain.
 
 Three earlier calls, on that and intermediate builds, mostly met hosts that withheld 24 to 420 CPU seconds per turn. There 3 x 8 had a p99 of 2.1 to 8.3 ms at 400,000/s, and decided
 740,000 to 1,790,000/s. In the one quiet turn among them it had a p50 of 0.94 and a p99 of 1.7 ms. The close of a day, on a contended host, had a worst second of 3.1 ms.
+
+### Three turns with `c2a8ddaa`
+
+Each turn ran these commands on a new 3 x 4 cluster, and then on a new 3 x 8 cluster with an offered 3,000,000/s. The turns alternated on one EPYC VM, after a `fallocate` of 50 GB in `/dev/shm`.
+
+    ./orderpipe bench $CLUSTER --rate 400000 --seconds 20 --warmup 0
+    ./orderpipe bench $CLUSTER --rate 2400000 --seconds 5 --warmup 0 --take-over
+
+All 24 runs passed the checker, with no unchecked or unanswered request, and none was refused at 400,000/s. Latencies are in ms. The CPU wait (`vcpu_wait_s`) covers both clusters of a turn,
+which took 138 to 155 s, and 1,360 to 1,580 CPU seconds.
+
+| Servers | Build | Turn | CPU wait, s | p50 | p99 | p99.9 | Maximum | Worst second's p99 | Seconds within 3 ms | Overload: decided per second | Overload: refused |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 3 x 4 | `078302f7` | 1 | 183.9 | 4.06 | 11.9 | 23.4 | 49.7 | 29.7 | 0 | 1,025,848 | 6,759,237 |
+| | | 3 | 23.0 | 2.49 | 70.8 | 123.1 | 141.3 | 129.8 | 0 | 1,183,991 | 5,861,409 |
+| | | 5 | 0.3 | 1.08 | 2.2 | 2.7 | 5.9 | 2.6 | 20 | 1,554,131 | 3,906,974 |
+| | `c2a8ddaa` | 2 | 38.0 | 1.92 | 18.4 | 62.5 | 70.5 | 64.8 | 3 | 1,496,397 | 4,087,902 |
+| | | 4 | 8.0 | 1.57 | 89.0 | 197.8 | 220.2 | 210.6 | 11 | 1,734,267 | 3,099,827 |
+| | | 6 | 9.1 | 1.29 | 2.7 | 5.2 | 11.3 | 6.7 | 15 | 1,613,299 | 3,645,691 |
+| 3 x 8 | `078302f7` | 1 | 183.9 | 1.09 | 4.6 | 7.5 | 12.8 | 8.1 | 14 | 1,438,796 | 7,710,016 |
+| | | 3 | 23.0 | 1.89 | 24.0 | 41.4 | 50.7 | 43.0 | 4 | 2,169,172 | 3,958,298 |
+| | | 5 | 0.3 | 0.95 | 1.7 | 2.4 | 10.9 | 2.2 | 20 | 2,500,795 | 2,280,955 |
+| | `c2a8ddaa` | 2 | 38.0 | 2.24 | 32.8 | 63.1 | 94.8 | 72.7 | 6 | 1,887,648 | 5,098,847 |
+| | | 4 | 8.0 | 0.85 | 1.6 | 3.3 | 10.5 | 2.8 | 20 | 2,494,763 | 2,257,502 |
+| | | 6 | 9.1 | 1.22 | 3.4 | 6.0 | 12.7 | 5.0 | 13 | 2,340,694 | 2,838,406 |
+
+**These runs show neither a gain nor a regression:** the builds' ranges overlap in every column. The median rate of 3 x 4 is 36% higher, but the old build's turns had the longer CPU waits, and its
+one quiet turn is only 4% below the new median. That turn also met the target in every second on both sizes; the new build had no equally quiet turn.
+Both builds had periods of several seconds with a p99 of 10 to 210 ms. They were not traced, so the host's CPUs or disk are suspects, not proved causes.
 
 ## By phase
 

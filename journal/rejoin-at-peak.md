@@ -68,13 +68,13 @@ The seconds' p99 was typically 7 to 20 ms during a rejoin after a kill, and 10 t
 ## The fixed fault schedule on `c2a8ddaa`
 
 One run of `short-gaps.csv` with the [documented commands](../testing/verification/README.md#on-one-machine): 37,500,000 requests at 75,000/s, seed 1, `dedicated`, 4 cores per server.
-It had 16 cores of the Xeon VM. A full build and test run also used them during about the first two minutes of load, and other work shared the disk throughout. The load average was 15 to 37.
+It had 16 cores of the Xeon VM. Other work shared its disk, and the load average of its 32 cores was 22 to 36. **The host withheld 3% of the VM's CPU time** during the load, by `/proc/stat`.
 
 **No answer was wrong, but the run failed.** The checker also compared 682 account samples and 13,228 digests.
 
 | Violation | Measured | Limit |
 |---|--:|--:|
-| P6: the longest delay in `kill-replicas`, which overlapped that test run. No request was undecided | 143 ms | 100 ms |
+| P6: the longest delay in `kill-replicas`. No request was undecided | 143 ms | 100 ms |
 | P10: `risk-1`, `risk-2` and `risk-3` | 1,542, 1,542 and 1,577 MiB | 1,474 MiB |
 | P10: `sequencer-3` | 465 MiB | 430 MiB |
 | `run_schedule.py` exited with 1: the injection or repair of `old-disk` was late, so `faults.csv` is inaccurate for that fault | 9.0 s | 1.5 s |

@@ -51,6 +51,18 @@ which took 138 to 155 s, and 1,360 to 1,580 CPU seconds.
 one quiet turn is only 4% below the new median. That turn also met the target in every second on both sizes; the new build had no equally quiet turn.
 Both builds had periods of several seconds with a p99 of 10 to 210 ms. They were not traced, so the host's CPUs or disk are suspects, not proved causes.
 
+### Four turns with `29cae89c` on a quiet host
+
+The same commands on 3 x 4 alone, with 4 s of overload. The CPU wait was 0.06 to 0.13 s in every turn, every answer was right, and nothing was refused at 400,000/s.
+
+| Build | p50 | p99 | p99.9 | Worst second's p99 | Overload: million decided per second |
+|---|---|---|---|---|---|
+| `078302f7` | 1.26, 1.27, 1.20, 1.12 | 2.86, 2.63, 2.47, 2.33 | 5.4, 5.1, 3.3, 21.4 | 5.4, 6.5, 2.9, 30.2 | 1.34, 1.27, 1.51, 1.52 |
+| `29cae89c` | 1.34, 1.23, 1.09, 1.17 | 3.53, 2.92, 2.22, 2.62 | 12.1, 12.8, 3.1, 5.3 | 19.0, 14.3, 2.8, 5.2 | 1.54, 1.79, 1.82, 1.62 |
+
+The median rate is 20% higher, and the ranges do not overlap. The median p99 is 9% higher, within the ranges. Stalls of 20 to 40 ms occur in both builds
+without any CPU wait, twice in the new one and once in the old, so the host's CPUs are not their cause. The disk and the moves to huge pages are not yet told apart.
+
 ## By phase
 
 Means in microseconds, from `benchmarks/hops` over 3 s near the start of the new build's 15 s runs. Each step counts with its second-fastest replica, because an answer needs two.

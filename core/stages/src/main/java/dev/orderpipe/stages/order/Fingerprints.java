@@ -1,5 +1,6 @@
 package dev.orderpipe.stages.order;
 
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.storage.index.FoundEntry;
 
@@ -18,6 +19,9 @@ final class Fingerprints {
   private static final int SIDE_SHIFT = 32;
   private static final long SIDE_MASK = 3L << SIDE_SHIFT;
   private static final long SYMBOL_MASK = ~(CLIENT_MASK | SIDE_MASK | ALIAS_TAG);
+
+  /** The bit of a fingerprint that is set for an order and a replace. */
+  private static final long NAMES_ORDER = 1;
 
   private Fingerprints() {}
 
@@ -39,6 +43,9 @@ final class Fingerprints {
       long hash = mixWord(mixWord(seed, header | side), request.getQuantity());
       record.fingerprint = mixSymbol(mixWord(hash, request.getPriceOrAmount()), request);
     }
+    boolean namesOrder =
+        typeCode == RecordType.ORDER.getCode() || typeCode == RecordType.REPLACE.getCode();
+    record.fingerprint = (record.fingerprint & ~NAMES_ORDER) | (namesOrder ? NAMES_ORDER : 0);
     record.tags = tags;
   }
 
@@ -48,6 +55,11 @@ final class Fingerprints {
         && matchesTag(entry.getTags(), tags, CLIENT_MASK)
         && matchesTag(entry.getTags(), tags, SIDE_MASK)
         && matchesTag(entry.getTags(), tags, SYMBOL_MASK);
+  }
+
+  /** Returns whether the ID of {@code entry} is that of an order or a replace. */
+  static boolean namesOrder(FoundEntry entry) {
+    return (entry.getFingerprint() & NAMES_ORDER) != 0;
   }
 
   static boolean isAlias(FoundEntry entry) {
@@ -70,7 +82,7 @@ final class Fingerprints {
     return hash;
   }
 
-  /** The finalizer of SplitMix64: a bijection, so that a change of one value always shows. */
+  /** The finalizer of SplitMix64: a bijection, so that a change of one value changes it. */
   private static long mixWord(long hash, long word) {
     long value = hash ^ word;
     value = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;

@@ -276,7 +276,7 @@ final class IdentityRules {
 
   private boolean mayBeDatedOrder(long keyHigh, int keyLow) {
     FoundEntry undated = index.findEntry(PERMANENT_TABLE, keyHigh, keyLow);
-    return (undated == null || Fingerprints.isAlias(undated))
+    return (undated == null || Fingerprints.isAlias(undated) || !Fingerprints.namesOrder(undated))
         && (dates.hasDroppedDate() || findLatestDay(keyHigh, keyLow) != TradingDays.NONE);
   }
 

@@ -26,7 +26,10 @@ final class FillTotals {
   /** Where the row was created. */
   private static final int SEQUENCE = 4;
 
-  /** The code of an {@link Origin}, below the next row of the list plus 1, or 0 without one. */
+  /**
+   * From the lowest bit: the code of an {@link Origin}, a flag, the result of {@link
+   * #encodeInstrumentTag}, and the next row of the list plus 1, or 0 without one.
+   */
   private static final int ORIGIN = 5;
 
   static final int COLUMN_COUNT = 6;
@@ -35,6 +38,10 @@ final class FillTotals {
   private static final int IS_REPLACE_NAME = 4;
 
   private static final int ORIGIN_MASK = IS_REPLACE_NAME - 1;
+  private static final int IS_BUY = 1 << 3;
+  private static final int IS_SELL = 1 << 4;
+  private static final int DIRECTION_MASK = IS_BUY | IS_SELL;
+  private static final int SYMBOL_MASK = 0x7fff_ffe0;
   private static final int MAX_NAME_COUNT = 3;
 
   /** What has created a row. The codes are part of the snapshot format. */
@@ -92,6 +99,27 @@ final class FillTotals {
     return quantity == UNKNOWN || value == UNKNOWN ? CancelDecisions.NOT_STORED : quantity;
   }
 
+  /**
+   * Returns the direction and 25 bits of a hash of the symbol. The part of an argument of 0 is 0,
+   * and matches any other.
+   *
+   * @param symbolKey is from {@link Instruments#toRowKey}
+   */
+  static int encodeInstrumentTag(long symbolKey, int sideCode) {
+    int hash =
+        (int) ((symbolKey * 0x9E37_79B9_7F4A_7C15L) >>> 33) | Integer.lowestOneBit(SYMBOL_MASK);
+    int direction = OpenOrders.isBuy(sideCode) ? IS_BUY : IS_SELL;
+    return (symbolKey == 0 ? 0 : hash & SYMBOL_MASK) | (sideCode == 0 ? 0 : direction);
+  }
+
+  /** Returns false if {@code event} has another symbol or direction than the selected order. */
+  boolean matchesInstrument(ForwardedRequest event) {
+    int stored = (int) cursor.getValue(ORIGIN);
+    int tag = encodeInstrumentTag(Instruments.toRowKey(event), event.getSideCode());
+    return matchesPart(stored & SYMBOL_MASK, tag & SYMBOL_MASK)
+        && matchesPart(stored & DIRECTION_MASK, tag & DIRECTION_MASK);
+  }
+
   /** {@code rowKey} is from {@link OrderRows#toRowKey}. */
   void selectOrder(long rowKey, int keyLow, int epochDay) {
     newRow[KEY_HIGH] = rowKey;
@@ -100,7 +128,7 @@ final class FillTotals {
   }
 
   /** Replaces any totals of the selected order, which can only be of fills that preceded it. */
-  void storeTotals(Origin origin, long quantity, long value, long sequence) {
+  void storeTotals(Origin origin, int instrumentTag, long quantity, long value, long sequence) {
     if (!cursor.isAbsent()) {
       table.removeRow(cursor.getRow());
     } else if (table.size() >= settings.getMaxFillTotals()) {
@@ -109,14 +137,14 @@ final class FillTotals {
     newRow[QUANTITY] = quantity;
     newRow[VALUE] = value;
     newRow[SEQUENCE] = sequence;
-    newRow[ORIGIN] = origin.code;
+    newRow[ORIGIN] = origin.code | instrumentTag;
     cursor.moveTo(table.insertRow(newRow));
     settings.dayFillTotalCount.add(1);
   }
 
   void addLateFill(ForwardedRequest fill, long sequence) {
     if (cursor.isAbsent()) {
-      storeTotals(Origin.LATE_FILL, 0, 0, sequence);
+      storeTotals(Origin.LATE_FILL, 0, 0, 0, sequence);
     }
     cursor.setValue(QUANTITY, addQuantity(getQuantity(), fill.getQuantity()));
     cursor.setValue(VALUE, addValue(getValue(), fill));
@@ -200,6 +228,10 @@ final class FillTotals {
   private void setNextRow(int row, int nextRow) {
     int origin = (int) cursor.moveTo(row).getValue(ORIGIN);
     cursor.setValue(ORIGIN, ((nextRow + 1L) << Integer.SIZE) | origin);
+  }
+
+  private static boolean matchesPart(int first, int second) {
+    return first == 0 || second == 0 || first == second;
   }
 
   private static long computeValue(ForwardedRequest event) {

@@ -139,6 +139,11 @@ final class Instruments extends RowCursor {
     return getKeyColumn(MIXED_FIRST_WORD);
   }
 
+  /** Does not move the cursor. */
+  long getRowKey(int row) {
+    return table.getValue(row, MIXED_FIRST_WORD);
+  }
+
   /** Returns 8 characters of the selected symbol, as {@link TextField#getWord} does. */
   long getWord(int wordIndex) {
     return wordIndex > 0

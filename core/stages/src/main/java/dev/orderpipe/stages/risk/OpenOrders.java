@@ -26,6 +26,7 @@ final class OpenOrders extends OrderRows {
   private final Instruments instruments;
   private final Positions position;
   private final Replaces replaces;
+  private final FormerNames formerNames;
   private final OrderExpiry expiry;
   private final FirmExposure firm;
   private final RiskSettings settings;
@@ -44,6 +45,7 @@ final class OpenOrders extends OrderRows {
     instruments = state.instruments;
     position = new Positions(tables.positions(), state);
     replaces = state.replaces;
+    formerNames = state.formerNames;
     expiry = state.expiry;
     firm = state.firm;
     settings = state.settings;
@@ -231,7 +233,11 @@ final class OpenOrders extends OrderRows {
       setPrices(replaces.getLimitPrice(), replaces.getUnitValue());
       setFlag(IS_MARKET, false);
     }
-    removeName(isAccepted ? previousRow : pendingRow, Origin.FORMER_NAME, sequence);
+    int formerRow = isAccepted ? previousRow : pendingRow;
+    if (formerRow != ABSENT) {
+      formerNames.addName(replaces.selectRow(formerRow), this);
+      removeName(formerRow, Origin.FORMER_NAME, 0, sequence);
+    }
     setReplaceRow(isAccepted ? pendingRow : previousRow);
     setFlag(IS_REPLACE_PENDING, false);
     addOrderToSums(1);
@@ -407,27 +413,36 @@ final class OpenOrders extends OrderRows {
   private void removeHistory(Origin origin, long sequence) {
     int row = getReplaceRow();
     int totalsRow = ABSENT;
+    int tag = computeInstrumentTag();
     while (row != ABSENT) {
       int previousRow = replaces.selectRow(row).getPreviousRow();
-      removeName(row, origin, sequence);
+      removeName(row, origin, tag, sequence);
       totalsRow = fills.linkName(totalsRow);
       row = previousRow;
     }
     fills.selectOrder(getRowKey(), getKeyLow(), getEpochDay());
-    fills.storeTotals(origin, getFilledQuantity(), getFilledValue(), sequence);
+    fills.storeTotals(origin, tag, getFilledQuantity(), getFilledValue(), sequence);
     fills.linkName(totalsRow);
     setFillTotals(0, 0);
   }
 
-  /** Removes the replace in {@code row}, unless that is {@link LongTable#ABSENT}. */
-  private void removeName(int row, Origin origin, long sequence) {
-    if (row != ABSENT) {
-      Replaces name = replaces.selectRow(row);
-      fills.selectOrder(name.getRowKey(), name.getKeyLow(), name.getEpochDay());
-      fills.storeTotals(origin, getFilledQuantity(), getFilledValue(), sequence);
-      fills.markReplaceName();
-      name.removeSelectedRow();
+  private int computeInstrumentTag() {
+    long symbolKey = getSymbolCode();
+    if (hasFlag(IS_CASH)) {
+      position.moveTo(getPositionRow());
+      symbolKey = instruments.getRowKey(position.getInstrumentRow());
+    } else if (symbolKey < 0) {
+      symbolKey = instruments.getRowKey((int) symbolKey);
     }
+    return hasFlag(IS_NOTIONAL) ? 0 : FillTotals.encodeInstrumentTag(symbolKey, getSideCode());
+  }
+
+  private void removeName(int row, Origin origin, int instrumentTag, long sequence) {
+    Replaces name = replaces.selectRow(row);
+    fills.selectOrder(name.getRowKey(), name.getKeyLow(), name.getEpochDay());
+    fills.storeTotals(origin, instrumentTag, getFilledQuantity(), getFilledValue(), sequence);
+    fills.markReplaceName();
+    name.removeSelectedRow();
   }
 
   private long countLastingOrders() {

@@ -58,6 +58,9 @@ final class RiskSettings {
   /** Of {@link ShortFills}. */
   final Setting shortFillOrdinal;
 
+  /** Of {@link FormerNames}. */
+  final Setting formerNameOrdinal;
+
   /** {@code table} has been loaded. */
   RiskSettings(LongTable table) {
     partition = new Setting(table, 1);
@@ -79,6 +82,7 @@ final class RiskSettings {
     Arrays.setAll(closeSequences, lifetime -> new Setting(table, 17 + lifetime));
     Arrays.setAll(recallSequences, lifetime -> new Setting(table, 20 + lifetime));
     shortFillOrdinal = new Setting(table, 23);
+    formerNameOrdinal = new Setting(table, 24);
   }
 
   static boolean hasRoom(LongTable table, long limit, boolean mayUseReserve) {

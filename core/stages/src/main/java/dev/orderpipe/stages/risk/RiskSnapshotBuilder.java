@@ -108,6 +108,7 @@ public final class RiskSnapshotBuilder {
     state.fills.selectOrder(OrderRows.toRowKey(keyHigh), keyLow, 0);
     state.fills.storeTotals(
         isFilled ? Origin.FILLED_ORDER : Origin.CANCELLED_OR_EXPIRED_ORDER,
+        /* instrumentTag= */ 0,
         quantity,
         value,
         firstFillSequence);

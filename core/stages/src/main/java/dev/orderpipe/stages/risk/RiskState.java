@@ -18,6 +18,7 @@ final class RiskState {
   final FillTotals fills;
   final Instruments instruments;
   final Replaces replaces;
+  final FormerNames formerNames;
   final OpenOrders orders;
   final Clients clients;
   final Controls controls;
@@ -32,6 +33,7 @@ final class RiskState {
     fills = new FillTotals(tables.fillTotals(), settings);
     instruments = new Instruments(tables.instruments(), settings);
     replaces = new Replaces(tables.replaces(), settings);
+    formerNames = new FormerNames(tables.formerNames(), settings);
     orders = new OpenOrders(tables, this);
     clients = new Clients(tables.clients());
     controls = new Controls(tables.controls(), this);

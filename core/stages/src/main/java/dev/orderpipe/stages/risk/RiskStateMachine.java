@@ -27,8 +27,8 @@ public final class RiskStateMachine implements StateMachine {
    */
   public static final int MAX_BYTES_PER_OPEN_ORDER = RiskTables.computeMaxBytesPerOpenOrder();
 
-  /** The {@link ShortFills}, each table's first slab, and what small tables allocate ahead. */
-  public static final long MAX_SPARE_BYTES = 16 << 20;
+  /** The {@link RecentRows}, each table's first slab, and what small tables allocate ahead. */
+  public static final long MAX_SPARE_BYTES = 20 << 20;
 
   /** So many records cannot use up the spare slabs. */
   private static final int SPARE_CHECK_INTERVAL = 512;

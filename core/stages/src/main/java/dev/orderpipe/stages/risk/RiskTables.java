@@ -23,7 +23,8 @@ record RiskTables(
     LongTable replaces,
     LongTable groups,
     LongTable duplicates,
-    LongTable shortFills) {
+    LongTable shortFills,
+    LongTable formerNames) {
 
   static RiskTables create(TableSet tables) {
     return new RiskTables(
@@ -38,7 +39,8 @@ record RiskTables(
         tables.createTable(Replaces.KEY_COLUMN_COUNT, Replaces.COLUMN_COUNT),
         tables.createTable(1, Groups.COLUMN_COUNT),
         tables.createTable(DuplicateWindows.KEY_COLUMN_COUNT, DuplicateWindows.COLUMN_COUNT),
-        tables.createTable(1, ShortFills.COLUMN_COUNT));
+        tables.createTable(1, ShortFills.COLUMN_COUNT),
+        tables.createTable(1, FormerNames.COLUMN_COUNT));
   }
 
   /** See {@link RiskStateMachine#MAX_BYTES_PER_OPEN_ORDER}. */

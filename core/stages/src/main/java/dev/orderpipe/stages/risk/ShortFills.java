@@ -3,28 +3,22 @@ package dev.orderpipe.stages.risk;
 import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.stages.table.LongTable;
-import dev.orderpipe.stages.table.RowCursor;
 
 /**
  * The recent fills that changed a short position, with the magnitudes of that change and of the
- * collateral's, which their busts reverse. Equal fills share a row. A full table reuses its oldest
- * row. The getters return 0 if the selected fill has no row.
+ * collateral's, which their busts reverse. Equal fills share a row. The getters return 0 if the
+ * selected fill has no row.
  */
-final class ShortFills extends RowCursor {
-  /** The rows take about 4 MiB of {@link RiskStateMachine#MAX_SPARE_BYTES}. */
-  static final int MAX_ROW_COUNT = 65_536;
-
+final class ShortFills extends RecentRows {
   // Column 0 is the key: a hash of the values that a bust repeats.
   private static final int MILLIONTHS = 1;
   private static final int COLLATERAL = 2;
   static final int COLUMN_COUNT = 3;
 
-  private final Setting reuseOrdinal;
   private long selectedKey;
 
   ShortFills(LongTable table, RiskSettings settings) {
-    super(table);
-    reuseOrdinal = settings.shortFillOrdinal;
+    super(table, settings.shortFillOrdinal);
   }
 
   /**
@@ -56,7 +50,7 @@ final class ShortFills extends RowCursor {
     boolean keepsSums =
         !isAbsent() && ((getMillionths() + millionths) | (getValue(COLLATERAL) + collateral)) >= 0;
     if (isAbsent()) {
-      acquireRow();
+      acquireRow(selectedKey);
     }
     setValue(MILLIONTHS, millionths + (keepsSums ? getMillionths() : 0));
     setValue(COLLATERAL, collateral + (keepsSums ? getValue(COLLATERAL) : 0));
@@ -66,16 +60,5 @@ final class ShortFills extends RowCursor {
   void subtractBust(long millionths) {
     addToValue(COLLATERAL, -computeCollateralShare(millionths));
     addToValue(MILLIONTHS, -millionths);
-  }
-
-  private void acquireRow() {
-    if (table.size() < MAX_ROW_COUNT) {
-      insertKey(selectedKey, 0);
-    } else {
-      int ordinal = (int) reuseOrdinal.get();
-      reuseOrdinal.set((ordinal + 1) % MAX_ROW_COUNT);
-      moveTo(table.getRowAt(ordinal));
-      replaceKey(selectedKey, 0);
-    }
   }
 }

@@ -17,6 +17,7 @@ final class VenueRules {
   private final Instruments instruments;
   private final FillTotals fills;
   private final Replaces replaces;
+  private final FormerNames formerNames;
   private final Positions position;
   private final Trade trade;
 
@@ -26,6 +27,7 @@ final class VenueRules {
     instruments = state.instruments;
     fills = state.fills;
     replaces = state.replaces;
+    formerNames = state.formerNames;
     position = state.createPositionCursor();
     trade = new Trade(state);
   }
@@ -33,7 +35,9 @@ final class VenueRules {
   Reason decideEvent(PlannedRequest event) {
     int type = event.type;
     long sequence = event.sequence;
-    boolean isOpen = orders.selectOrder(event) && event.getEpochDay() == orders.getNameDay();
+    boolean isOpen =
+        (orders.selectOrder(event) && event.getEpochDay() == orders.getNameDay())
+            || selectOrderByFormerName(event);
     if (type == ForwardedRequest.FILL_CODE || type == ForwardedRequest.BUST_CODE) {
       boolean isFill = type == ForwardedRequest.FILL_CODE;
       if (!isOpen || !orders.matchesRequest(event)) {
@@ -54,6 +58,17 @@ final class VenueRules {
       orders.resolveReplace(/* isAccepted= */ true, sequence);
     }
     return Reason.OK;
+  }
+
+  /** An answer to a superseded or dropped replace must not affect the order's later versions. */
+  private boolean selectOrderByFormerName(PlannedRequest event) {
+    return event.type != ForwardedRequest.VENUE_REPLACE_CODE
+        && event.type != ForwardedRequest.VENUE_REJECT_CODE
+        && formerNames.selectName(
+            OrderRows.toRowKey(event.getKeyHigh()), event.getKeyLow(), event.getEpochDay())
+        && orders.selectOrder(
+            formerNames.getOrderRowKey(), formerNames.getOrderKeyLow(), event.sequence)
+        && orders.getNameDay() == formerNames.getOrderEpochDay();
   }
 
   private void applyReject(RejectSubject namedSubject, long sequence) {
@@ -192,14 +207,27 @@ final class VenueRules {
     trade.applyPlan();
     // The totals of an open order must not include an event that does not match it.
     if (!namesOpenOrder) {
-      fills.selectOrder(
-          OrderRows.toRowKey(event.getKeyHigh()), event.getKeyLow(), event.getEpochDay());
-      if (isFill) {
-        fills.addLateFill(event, event.sequence);
-      } else {
-        fills.subtractBust(event);
-      }
+      addToClosedTotals(event, isFill);
     }
     return isFill ? Reason.LATE_FILL : Reason.OK;
+  }
+
+  /** Follows an unsuccessful {@link #selectOrderByFormerName}. */
+  private void addToClosedTotals(PlannedRequest event, boolean isFill) {
+    FormerNames name = formerNames;
+    if (name.isAbsent()) {
+      fills.selectOrder(
+          OrderRows.toRowKey(event.getKeyHigh()), event.getKeyLow(), event.getEpochDay());
+    } else {
+      fills.selectOrder(name.getOrderRowKey(), name.getOrderKeyLow(), name.getOrderEpochDay());
+    }
+    if (!fills.matchesInstrument(event)) {
+      return;
+    }
+    if (isFill) {
+      fills.addLateFill(event, event.sequence);
+    } else {
+      fills.subtractBust(event);
+    }
   }
 }

@@ -363,6 +363,9 @@ class RequestIdentityTest {
         15| fill 21 J order=U              | new
         16| end_of_day 1                   | copy
         17| fill 21 I order=A              | order_day_required
+        18| deposit 0 N                    | new permanent
+        19| order 21 N                     | new
+        20| fill 21 K order=N              | order_day_required
         """);
   }
 

@@ -84,6 +84,11 @@ public final class BrokerModel {
     return order != null && order.matchesInstrument(request) ? order : null;
   }
 
+  /** Returns the name under which the totals of a closed order count {@code event}. */
+  public ModelOrder.Name resolveName(RequestValues event) {
+    return orders.resolveName(event);
+  }
+
   /**
    * Returns the correct reason.
    *

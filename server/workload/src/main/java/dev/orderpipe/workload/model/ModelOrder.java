@@ -23,6 +23,9 @@ public final class ModelOrder extends OrderTerms {
       long pendingOpenQuantity,
       long pendingLimit) {}
 
+  /** The key of an ID, with the date that its request had. */
+  public record Name(long key, int day) {}
+
   /** A replace, whose ID is a name of its order. */
   static final class Replace extends OrderTerms {
     final long key;

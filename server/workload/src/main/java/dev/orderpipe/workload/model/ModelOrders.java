@@ -1,11 +1,15 @@
 package dev.orderpipe.workload.model;
 
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RequestVariants;
 import dev.orderpipe.protocol.record.TimeInForce;
 import dev.orderpipe.workload.RequestValues;
+import dev.orderpipe.workload.model.ModelOrder.Name;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 /** The open orders of a partition, by name and by account, and the changes of their state. */
 final class ModelOrders {
   static final int UNDATED = 0;
+
+  private static final int MAX_FORMER_NAME_COUNT = 65_536;
+
+  /** By a superseded or dropped replace, from the oldest: its order's own name. */
+  private final SequencedMap<Name, Name> formerNames = new LinkedHashMap<>();
 
   private final Long2ObjectHashMap<ModelOrder> ordersByReplaceKey = new Long2ObjectHashMap<>();
 
@@ -52,6 +61,26 @@ final class ModelOrders {
 
   /** Returns the order that a cancel, a replace or a venue event names. */
   @Nullable ModelOrder findNamedOrder(RequestValues request) {
+    ModelOrder order = findByCurrentName(request);
+    if (order != null || !acceptsFormerName(request.type)) {
+      return order;
+    }
+    Name name = resolveName(request);
+    order = findByName(name.key());
+    return order != null && order.getNameDay(name.key()) == name.day() ? order : null;
+  }
+
+  /** Returns the order's own name if {@code event} has a former one, and else that of the event. */
+  Name resolveName(RequestValues event) {
+    Name name = new Name(event.orderKey, event.orderDay);
+    return formerNames.getOrDefault(name, name);
+  }
+
+  private static boolean acceptsFormerName(RecordType type) {
+    return type == RecordType.FILL || type == RecordType.BUST || type == RecordType.VENUE_CANCEL;
+  }
+
+  private @Nullable ModelOrder findByCurrentName(RequestValues request) {
     ModelOrder order = findByName(request.orderKey);
     if (order == null) {
       return null;
@@ -144,7 +173,14 @@ final class ModelOrders {
     ModelOrder.Replace replace = Objects.requireNonNull(order.pendingReplace);
     order.release();
     order.pendingReplace = null;
-    removeName(takesEffect ? order.lastReplace : replace);
+    ModelOrder.Replace former = takesEffect ? order.lastReplace : replace;
+    removeName(former);
+    if (former != null) {
+      formerNames.put(new Name(former.key, former.day), new Name(order.key, order.day));
+    }
+    if (formerNames.size() > MAX_FORMER_NAME_COUNT) {
+      formerNames.pollFirstEntry();
+    }
     if (takesEffect) {
       order.lastReplace = replace;
       order.copyTermsFrom(replace);

@@ -6,8 +6,10 @@ import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.record.CancelDecisions;
 import dev.orderpipe.protocol.record.OrderStateDecoder;
 import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.workload.RequestValues;
 import dev.orderpipe.workload.model.ModelOrder;
+import dev.orderpipe.workload.model.ModelOrder.Name;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -54,16 +56,31 @@ final class FillTotalsModel {
     }
   }
 
-  private record Name(long key, int day) {}
-
   /** All last names of the order share one instance. */
   private static final class ClosedOrder {
     final OrderStatus status;
+    final ModelOrder.State state;
+
+    /** Only an order with fills or replaces keeps its symbol and side. */
+    final boolean keepsInstrument;
+
     Totals totals;
 
-    ClosedOrder(OrderStatus status, Totals totals) {
-      this.status = status;
+    ClosedOrder(ModelOrder order, Totals totals) {
+      state = order.getState();
+      status =
+          state.openQuantity() == 0 && state.pendingOpenQuantity() == 0
+              ? OrderStatus.FILLED
+              : OrderStatus.CANCELLED;
+      keepsInstrument = state.filledQuantity() != 0 || order.listNameKeys().size() > 1;
       this.totals = totals;
+    }
+
+    boolean countsEvent(RequestValues event) {
+      return !keepsInstrument
+          || ((event.symbol == null || event.symbol.equals(state.symbol()))
+              && (event.side == Side.NULL_VAL
+                  || (event.side == Side.BUY) == (state.side() == Side.BUY)));
     }
   }
 
@@ -74,16 +91,15 @@ final class FillTotalsModel {
   private final Set<Name> namesWithUnmatchedFills = new HashSet<>();
 
   /** Takes an accepted request before the model applies it, and the order that it names. */
-  void observeRequest(RequestValues request, @Nullable ModelOrder order) {
+  void observeRequest(RequestValues request, Name name, @Nullable ModelOrder order) {
     if (request.type != RecordType.FILL && request.type != RecordType.BUST) {
       return;
     }
     if (order == null) {
-      Name name = new Name(request.orderKey, request.orderDay);
       ClosedOrder closed = closedOrders.get(name);
       if (closed == null) {
         namesWithUnmatchedFills.add(name);
-      } else {
+      } else if (closed.countsEvent(request)) {
         closed.totals = closed.totals.addEvent(request);
       }
     } else {
@@ -94,13 +110,8 @@ final class FillTotalsModel {
   }
 
   void closeOrder(ModelOrder order) {
-    ModelOrder.State state = order.getState();
-    ClosedOrder closed =
-        new ClosedOrder(
-            state.openQuantity() == 0 && state.pendingOpenQuantity() == 0
-                ? OrderStatus.FILLED
-                : OrderStatus.CANCELLED,
-            Objects.requireNonNullElse(totalsBySequence.remove(state.sequence()), Totals.NONE));
+    Totals totals = totalsBySequence.remove(order.getState().sequence());
+    ClosedOrder closed = new ClosedOrder(order, Objects.requireNonNullElse(totals, Totals.NONE));
     order
         .listNameKeys()
         .forEach(key -> closedOrders.put(new Name(key, order.getNameDay(key)), closed));

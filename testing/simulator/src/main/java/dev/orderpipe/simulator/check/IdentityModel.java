@@ -202,7 +202,12 @@ final class IdentityModel {
     }
     Id order = new Id(request.account(), request.orderId(), /* isVenueEvent= */ false);
     if (undatedDecisions.getOrDefault(order, List.of()).stream()
-        .anyMatch(decision -> decision.request.day() == UNDATED)) {
+        .map(decision -> decision.request)
+        .anyMatch(
+            original ->
+                original.day() == UNDATED
+                    && (original.type() == RecordType.ORDER
+                        || original.type() == RecordType.REPLACE))) {
       return false;
     }
     if (reply.reason == Reason.ORDER_DAY_REQUIRED) {

@@ -126,7 +126,7 @@ public final class TradingChecker {
       tableState = Reason.TOO_MANY_OPEN_ORDERS;
     }
     if (reason.outcome() == Outcome.ACCEPTED) {
-      fills.observeRequest(values, model.findNamedOrder(values));
+      fills.observeRequest(values, model.resolveName(values), model.findNamedOrder(values));
     }
     model
         .getControls()

@@ -129,4 +129,24 @@
   <sbe:message name="AdmissionChanged" id="40">
     <field name="admission" id="1" type="int8"/>
   </sbe:message>
+
+  <!-- The steps of a split; see journal/split.md. A SplitPlan.writeTo follows the fields of all but
+       SplitCancelled, to the end of the record. Only partition 0 logs reservations. -->
+  <sbe:message name="SplitReserved" id="107"/>
+  <sbe:message name="SplitPrepared" id="108"/>
+
+  <!-- No attempt up to this one will commit. -->
+  <sbe:message name="SplitCancelled" id="109">
+    <field name="attempt" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- Divides the unsigned hashes from firstHash through lastHash. The child gets those from
+       boundaryHash on, and its log has this record with isChild = 1. See SplitCommit. -->
+  <sbe:message name="SplitCommitted" id="110">
+    <field name="mapVersion" id="1" type="uint16"/>
+    <field name="firstHash" id="2" type="int64"/>
+    <field name="lastHash" id="3" type="int64"/>
+    <field name="boundaryHash" id="4" type="int64"/>
+    <field name="isChild" id="5" type="int8"/>
+  </sbe:message>
 </sbe:messageSchema>

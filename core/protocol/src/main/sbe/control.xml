@@ -117,7 +117,8 @@
     <!-- From the leader: the time since the session was opened. The maximum if that is unknown. -->
     <field name="holderAgeNanos" id="34" type="int64"/>
     <field name="testCluster" id="31" type="int8"/>
-    <!-- The fixed settings that the client must share. The count is 0 until it is logged. -->
+    <!-- The fixed settings that the client must share. The count is that before any split, and 0
+         until it is logged. -->
     <field name="partitionCount" id="35" type="uint16"/>
     <field name="datagramBytes" id="36" type="uint16"/>
     <!-- The last committed sequence number, and the session's first request that is not committed. -->
@@ -125,6 +126,8 @@
     <field name="committedRequestNumber" id="41" type="int64"/>
     <!-- The version of the committed SiteMap. The upper half of view is a timeline's generation. -->
     <field name="siteMapVersion" id="42" type="int64"/>
+    <!-- The version of the PartitionMap with the newest split in the committed log. -->
+    <field name="mapVersion" id="43" type="uint16"/>
   </sbe:message>
 
   <!-- Reply replica to client. Reply runs follow, to the end of the message. The client releases a
@@ -135,6 +138,8 @@
     <field name="sessionNumber" id="2" type="int64"/>
     <field name="epoch" id="3" type="int32"/>
     <field name="confirmed" id="4" type="int8"/>
+    <!-- As in SessionStatus, through the last record that the sender has applied. -->
+    <field name="mapVersion" id="5" type="uint16"/>
   </sbe:message>
 
   <!-- Between reply replicas, while rounds have many sessions. The sender has released the batch

@@ -114,7 +114,9 @@ public enum Reason {
    * After a data loss, no new order, replace or withdrawal executes until an operator has
    * reconciled.
    */
-  RECONCILING(59, REFUSED);
+  RECONCILING(59, REFUSED),
+  /** A split has moved the account, so nothing was executed. The library resends the request. */
+  WRONG_PARTITION(56, REFUSED);
 
   private static final @Nullable Reason[] BY_CODE = new Reason[256];
 
@@ -148,7 +150,11 @@ public enum Reason {
 
   /** Returns whether the cluster gives this answer. The library determines the others itself. */
   public boolean isFromCluster() {
-    return hasSequence() || this == DAY_EXPIRED || this == DAY_NOT_STARTED || this == RECONCILING;
+    return hasSequence()
+        || this == DAY_EXPIRED
+        || this == DAY_NOT_STARTED
+        || this == RECONCILING
+        || this == WRONG_PARTITION;
   }
 
   /** Returns whether a result with this reason has a position in its partition's total order. */

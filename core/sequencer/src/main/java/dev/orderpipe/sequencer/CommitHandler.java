@@ -22,6 +22,7 @@ import dev.orderpipe.control.state.ControlRecord.UndatedIdLimit;
 import dev.orderpipe.control.state.ControlRecord.VersionActivated;
 import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.control.state.SiteRecord;
+import dev.orderpipe.control.state.SplitRecord;
 import dev.orderpipe.control.state.StableCheckpoint;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.Buffer;
@@ -113,11 +114,13 @@ final class CommitHandler {
   }
 
   /**
-   * Rewinds to the stable checkpoint if {@code epoch} is new. A standby cannot log a rewind, so its
+   * Rewinds to the stable checkpoint if {@code epoch} is new. A learner cannot log a rewind, so its
    * leader only announces the epoch, and the other sequencers learn it from the replicas' reports.
    */
   void raiseEpoch(int epoch) {
-    if (epoch > monitor.getEpoch() && state.getSites().getMap().primary().exists()) {
+    boolean mayHaveCopied =
+        state.getSites().getMap().primary().exists() || state.getSplits().getVersion() != 0;
+    if (epoch > monitor.getEpoch() && mayHaveCopied) {
       monitor.setEpoch(epoch);
       restartStream(state.getStableCheckpoint().index(), state.getStableCheckpoint().logDigest());
     }
@@ -136,7 +139,7 @@ final class CommitHandler {
     switch (record) {
       case SessionOpened opened -> clients.notifyClient(opened.sessionId());
       case MembershipChanged _ -> applyMembership();
-      case SiteRecord _ -> {
+      case SiteRecord _, SplitRecord _ -> {
         applyMembership();
         clients.notifyAllClients();
       }

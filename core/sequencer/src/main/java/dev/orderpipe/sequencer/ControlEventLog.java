@@ -18,10 +18,13 @@ import dev.orderpipe.control.state.ControlRecord.TradingDayChanged;
 import dev.orderpipe.control.state.ControlRecord.UndatedIdLimit;
 import dev.orderpipe.control.state.ControlRecord.VersionActivated;
 import dev.orderpipe.control.state.SiteRecord;
+import dev.orderpipe.control.state.SplitRecord;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.BoundaryTable;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.config.HostAndPort;
+import dev.orderpipe.protocol.partition.SplitCommit;
+import dev.orderpipe.protocol.partition.SplitPlan;
 import dev.orderpipe.protocol.record.EjectionCause;
 import dev.orderpipe.protocol.site.Admission;
 import dev.orderpipe.protocol.site.Site;
@@ -62,6 +65,7 @@ final class ControlEventLog {
   private static Event describeRecord(ControlRecord record) {
     return switch (record) {
       case SiteRecord site -> new Event(Level.WARN, "site_changes", describeSiteRecord(site));
+      case SplitRecord split -> new Event(Level.INFO, "split_steps", describeSplitRecord(split));
       case Configure configure ->
           new Event(Level.INFO, "configurations", configure.settings().toString());
       case SessionOpened opened ->
@@ -156,6 +160,22 @@ final class ControlEventLog {
                   timeline.forkSequence(),
                   losesData ? ", with a possible data loss" : "");
       case SiteRecord.AdmissionChanged(Admission admission) -> "the admission is " + admission;
+    };
+  }
+
+  private static String describeSplitRecord(SplitRecord record) {
+    return switch (record) {
+      case SplitRecord.SplitReserved(SplitPlan plan) ->
+          "partition %d is reserved for a split of partition %d"
+              .formatted(plan.child(), plan.parent());
+      case SplitRecord.SplitPrepared(SplitPlan plan) ->
+          "partition %d may copy partition %d, in attempt %d"
+              .formatted(plan.child(), plan.parent(), plan.attempt());
+      case SplitRecord.SplitCancelled(long attempt) ->
+          "the split's attempt " + attempt + " is cancelled";
+      case SplitRecord.SplitCommitted(SplitCommit commit) ->
+          "partition %d is split from partition %d, and this one has the hashes %s"
+              .formatted(commit.plan().child(), commit.plan().parent(), commit.getOwnedRange());
     };
   }
 }

@@ -105,7 +105,7 @@ public final class OwnerFile {
   }
 
   private static String formatPartitionCount(ClusterConfig cluster) {
-    return "partitions = " + cluster.getPartitionCount();
+    return "partitions = " + cluster.getPartitionMap().getInitialCount();
   }
 
   private static String formatDatagramBytes(ClusterConfig cluster) {

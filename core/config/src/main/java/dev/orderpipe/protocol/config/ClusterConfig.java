@@ -4,6 +4,8 @@ import static dev.orderpipe.protocol.Ranges.checkRange;
 
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.partition.PartitionMap;
+import dev.orderpipe.protocol.partition.Split;
 import dev.orderpipe.protocol.slot.SlotTable;
 import dev.orderpipe.protocol.transport.TransportSettings;
 import java.net.InetAddress;
@@ -40,11 +42,12 @@ public record ClusterConfig(
     RefillConfig refill,
     boolean testCluster,
     String currency,
-    long site) {
+    long site,
+    PartitionMap partitionMap) {
   public static final String DEFAULT_CURRENCY = "USD";
   public static final long DEFAULT_ACCOUNT_COUNT = 60_000;
   public static final int DEFAULT_GATEWAY_COUNT = 20;
-  static final int MAX_PARTITION_COUNT = 1024;
+  static final int MAX_PARTITION_COUNT = PartitionMap.MAX_PARTITION_COUNT;
 
   public ClusterConfig {
     partitions = List.copyOf(partitions);
@@ -56,7 +59,11 @@ public record ClusterConfig(
     checkRange("gateways", gatewayCount, 1, Limits.MAX_GATEWAY_ID);
     checkRange(
         "datagram_bytes", datagramBytes, Limits.MIN_DATAGRAM_BYTES, Limits.MAX_DATAGRAM_BYTES);
-    checkRange("partitions", partitions.size(), 1, MAX_PARTITION_COUNT);
+    checkRange(
+        "partitions",
+        partitions.size(),
+        partitionMap.getPartitionCount(),
+        partitionMap.getPartitionCount());
     checkRange(
         "supervisor_port",
         refill.supervisorPort(),
@@ -81,7 +88,8 @@ public record ClusterConfig(
         RefillConfig.createDefault(partitions),
         /* testCluster= */ false,
         DEFAULT_CURRENCY,
-        /* site= */ 0);
+        /* site= */ 0,
+        PartitionMap.createUnsplit(partitions.size()));
   }
 
   /** Returns what identifies this site of this cluster in datagrams and in the nodes' files. */
@@ -98,6 +106,19 @@ public record ClusterConfig(
           copy.partitions = sitePartitions;
           copy.refill = siteRefill;
         });
+  }
+
+  /** Adds the child of {@code split}, which must be the next partition. */
+  public ClusterConfig withSplit(Split split, PartitionConfig child) {
+    return createCopy(
+        copy -> {
+          copy.partitionMap = partitionMap.withSplit(split);
+          copy.partitions = Stream.concat(partitions.stream(), Stream.of(child)).toList();
+        });
+  }
+
+  public PartitionMap getPartitionMap() {
+    return partitionMap;
   }
 
   public ClusterConfig withTestCluster(boolean testCluster) {
@@ -192,7 +213,10 @@ public record ClusterConfig(
   }
 
   public NodeConfig getNode(int partition, NodeId id) {
-    String name = partitions.size() == 1 ? id.toString() : "p" + partition + "-" + id;
+    String name =
+        partition == 0 && partitionMap.getInitialCount() == 1
+            ? id.toString()
+            : "p" + partition + "-" + id;
     return new NodeConfig(
         name,
         partition,
@@ -225,12 +249,14 @@ public record ClusterConfig(
         copy.refill,
         copy.testCluster,
         currency,
-        copy.site);
+        copy.site,
+        copy.partitionMap);
   }
 
   private final class MutableFields {
     boolean testCluster = testCluster();
     long site = site();
+    PartitionMap partitionMap = partitionMap();
     long accountCount = accountCount();
     int gatewayCount = gatewayCount();
     int datagramBytes = datagramBytes();

@@ -6,6 +6,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Produces the text of {@code cluster.toml}, with comments for the operator who edits it. */
@@ -24,14 +25,16 @@ final class ConfigFormatter {
         + config.tuning().formatTable()
         + formatSchedule(config.endOfDay())
         + formatHosts(config.getHosts())
-        + config.partitions().stream().map(ConfigFormatter::formatPartition).collect(joining());
+        + IntStream.range(0, config.getPartitionCount())
+            .mapToObj(partition -> formatPartition(config, partition))
+            .collect(joining());
   }
 
   private static String formatRoot(ClusterConfig config) {
     return """
     # Every node and gateway needs the same copy of this file. Nodes read it when they start.
-    # cluster_id, datagram_bytes and the number of partitions are fixed once the cluster has
-    # started. Change accounts, gateways and max_open_orders with `orderpipe resize`.
+    # cluster_id and datagram_bytes are fixed once the cluster has started, and only
+    # `orderpipe split` adds a partition. Change accounts, gateways and max_open_orders with `orderpipe resize`.
     cluster_id = "%016x"
     accounts = %s
     gateways = %s
@@ -142,8 +145,17 @@ final class ConfigFormatter {
     return line.setEmptyValue("").toString();
   }
 
-  private static String formatPartition(PartitionConfig partition) {
+  static String formatPartition(ClusterConfig config, int index) {
+    PartitionConfig partition = config.partitions().get(index);
     StringBuilder text = new StringBuilder("\n[[partition]]\n");
+    config
+        .getPartitionMap()
+        .findOrigin(index)
+        .ifPresent(
+            split ->
+                text.append(
+                    "split = { parent = %d, first_hash = \"%016x\", fork_sequence = %d }\n"
+                        .formatted(split.parent(), split.boundaryHash(), split.forkSequence())));
     for (Role role : Role.ALL) {
       text.append(
           NodeId.getGroup(role).stream()

@@ -2,6 +2,8 @@ package dev.orderpipe.protocol.config;
 
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.partition.PartitionMap;
+import dev.orderpipe.protocol.partition.Split;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.LocalTime;
@@ -11,6 +13,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.tomlj.Toml;
 import org.tomlj.TomlParseError;
 import org.tomlj.TomlParseResult;
@@ -60,10 +63,14 @@ public final class ConfigParser {
     Map<String, Host> hosts =
         root.hasKey("hosts") ? parseHosts(root.getTable("hosts")) : new HashMap<>();
     List<PartitionConfig> partitions = new ArrayList<>();
-    for (TableReader table : root.getTables("partition")) {
+    List<TableReader> tables = root.getTables("partition");
+    for (TableReader table : tables) {
       partitions.add(parsePartition(table, hosts));
     }
-    NetworkDefaults network = NetworkDefaults.of(partitions);
+    PartitionMap map = parseMap(tables);
+    // A split must not change a default.
+    List<PartitionConfig> initialPartitions = partitions.subList(0, map.getInitialCount());
+    NetworkDefaults network = NetworkDefaults.of(initialPartitions);
     return new ClusterConfig(
         clusterId,
         root.getLong("accounts", ClusterConfig.DEFAULT_ACCOUNT_COUNT),
@@ -76,12 +83,34 @@ public final class ConfigParser {
             : TuningConfig.DEFAULT,
         root.hasKey("end_of_day") ? parseSchedule(root.getTable("end_of_day")) : null,
         partitions,
-        parseRefill(root, RefillConfig.createDefault(partitions), hosts),
+        parseRefill(root, RefillConfig.createDefault(initialPartitions), hosts),
         root.getBoolean("test", false),
         root.hasKey("currency")
             ? root.parseString("currency", String::strip)
             : ClusterConfig.DEFAULT_CURRENCY,
-        root.hasKey("site") ? root.parseString("site", HexFormat::fromHexDigitsToLong) : 0);
+        root.hasKey("site") ? root.parseString("site", HexFormat::fromHexDigitsToLong) : 0,
+        map);
+  }
+
+  private static PartitionMap parseMap(List<TableReader> tables) throws ConfigException {
+    int initialCount = (int) tables.stream().takeWhile(table -> !table.hasKey("split")).count();
+    PartitionMap map = PartitionMap.createUnsplit(initialCount);
+    for (TableReader table : tables.subList(initialCount, tables.size())) {
+      TableReader split = table.getTable("split");
+      split.checkKeys("parent", "first_hash", "fork_sequence");
+      try {
+        map =
+            map.withSplit(
+                new Split(
+                    split.getInt("parent", -1),
+                    map.getPartitionCount(),
+                    split.parseString("first_hash", HexFormat::fromHexDigitsToLong),
+                    split.getLong("fork_sequence", -1)));
+      } catch (IllegalArgumentException e) {
+        throw split.createError(e);
+      }
+    }
+    return map;
   }
 
   private static RefillConfig parseRefill(
@@ -153,7 +182,9 @@ public final class ConfigParser {
 
   private static PartitionConfig parsePartition(TableReader table, Map<String, Host> hosts)
       throws ConfigException {
-    table.checkKeys(Role.ALL.stream().map(Role::toString).toArray(String[]::new));
+    table.checkKeys(
+        Stream.concat(Role.ALL.stream().map(Role::toString), Stream.of("split"))
+            .toArray(String[]::new));
     List<InetSocketAddress> addresses = new ArrayList<>();
     for (Role role : Role.ALL) {
       List<InetSocketAddress> group =

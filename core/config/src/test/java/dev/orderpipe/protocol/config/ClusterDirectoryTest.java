@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.orderpipe.protocol.partition.PartitionMap;
+import dev.orderpipe.protocol.partition.Split;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -58,7 +60,8 @@ class ClusterDirectoryTest {
                 FailureDomains.of(hosts)),
             /* testCluster= */ true,
             "JPY",
-            /* site= */ -5);
+            /* site= */ -5,
+            PartitionMap.createUnsplit(1).withSplit(new Split(0, 1, -7, 1200)));
     directory.writeConfig(config);
     assertThat(directory.readConfig()).isEqualTo(config);
   }

@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
  */
 public sealed interface ControlRecord
     permits SiteRecord,
+        SplitRecord,
         ControlRecord.Configure,
         ControlRecord.SessionOpened,
         ControlRecord.SessionClosed,

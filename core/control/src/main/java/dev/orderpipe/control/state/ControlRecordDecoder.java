@@ -51,6 +51,10 @@ public final class ControlRecordDecoder {
     if (siteRecord != null) {
       return siteRecord;
     }
+    SplitRecord splitRecord = SplitRecordCodec.decodeRecord(batch);
+    if (splitRecord != null) {
+      return splitRecord;
+    }
     Buffer buffer = batch.getBuffer();
     int offset = batch.getBodyOffset();
     return switch (RecordType.fromCode(batch.getType())) {

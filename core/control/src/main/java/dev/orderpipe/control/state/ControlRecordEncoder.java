@@ -46,6 +46,7 @@ public final class ControlRecordEncoder {
   public static void appendRecord(ControlRecord record, BatchWriter batch) {
     switch (record) {
       case SiteRecord site -> SiteRecordCodec.appendRecord(site, batch);
+      case SplitRecord split -> SplitRecordCodec.appendRecord(split, batch);
       case Configure configure -> appendConfigure(configure, batch);
       case SessionOpened opened -> appendSessionOpened(opened, batch);
       case SessionClosed closed -> appendSessionClosed(closed, batch);

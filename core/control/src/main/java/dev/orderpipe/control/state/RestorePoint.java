@@ -36,6 +36,15 @@ public final class RestorePoint {
     return encodeChangedState(SiteState::moveToStandby);
   }
 
+  /** Returns the first state of the child of the split that {@link #getSplits} has pending. */
+  public byte[] encodeChildState() {
+    return encodeChangedState(sites -> sites.moveToChild(getSplits().getPendingPlan().attempt()));
+  }
+
+  public SplitState getSplits() {
+    return state.getSplits();
+  }
+
   private byte[] encodeChangedState(Consumer<SiteState> change) {
     SequencerState copy = new SequencerState();
     copy.restoreSnapshot(encodedState);

@@ -26,6 +26,7 @@ import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.VersionRange;
+import dev.orderpipe.protocol.partition.SplitCommit;
 import dev.orderpipe.protocol.record.ActivateVersionDecoder;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.EndOfDayDecoder;
@@ -59,6 +60,7 @@ public final class SequencerState {
   private final Membership membership = new Membership();
   private final CalendarState calendar = new CalendarState();
   private final SiteState sites = new SiteState();
+  private final SplitState splits = new SplitState();
   private @Nullable PartitionSettings settings;
   private boolean testCluster;
   private OpenOrderLimit openOrderLimit = new OpenOrderLimit(0, 0);
@@ -202,6 +204,7 @@ public final class SequencerState {
       case ActivateVersion command -> requestedVersion = command.version();
       case VersionActivated activated -> applyVersionActivated(activated.version(), index);
       case SiteRecord site -> applySiteRecord(site);
+      case SplitRecord split -> applySplitRecord(split);
       case TestCluster _ -> testCluster |= settings == null;
     }
   }
@@ -212,6 +215,21 @@ public final class SequencerState {
       membership.admitAllNodes(); // A site that only copies the log could not readmit one.
     } else if (record instanceof SiteRecord.TimelineStarted started && started.losesData()) {
       sessions.closeAllSessions(batch.getSequence());
+      if (splits.getPendingPlan().exists()) {
+        // The commit would wait for the child of the lost site.
+        splits.applyRecord(
+            new SplitRecord.SplitCancelled(splits.getLastAttempt()), batch.getSequence());
+      }
+    }
+  }
+
+  private void applySplitRecord(SplitRecord record) {
+    long sequence = batch.getSequence();
+    splits.applyRecord(record, sequence);
+    if (record instanceof SplitRecord.SplitCommitted(SplitCommit commit) && commit.isChild()) {
+      settings = requireNonNull(settings, "settings").withPartition(commit.getPartition());
+      sites.applyFork(commit.plan(), sequence);
+      sessions.applyFork(sequence);
     }
   }
 
@@ -265,7 +283,8 @@ public final class SequencerState {
                 + Membership.ENCODED_BYTES
                 + SessionTable.MAX_ENCODED_BYTES
                 + SlotTable.MAX_ENCODED_BYTES
-                + SiteState.MAX_ENCODED_BYTES);
+                + SiteState.MAX_ENCODED_BYTES
+                + splits.getMaxEncodedBytes());
     output.putInt(SNAPSHOT_VERSION).putLong(lastSequence).putLong(lastLegacyIndex).putInt(epoch);
     output.putInt(activeVersion).putInt(requestedVersion).putLong(activationIndex);
     output.putLong(checkpointIndex).putLong(checkpointLogDigest).putLong(recordsSinceCheckpoint);
@@ -276,6 +295,7 @@ public final class SequencerState {
     sessions.writeTo(output);
     slotTable.writeTo(output);
     sites.writeTo(output.putLong(lastTimestampMicros));
+    splits.writeTo(output);
     output.putLong(maxUndatedIds).put(Flags.encode(testCluster));
     if (settings != null) {
       output.putInt(settings.partition()).putInt(settings.partitionCount());
@@ -316,6 +336,7 @@ public final class SequencerState {
     slotTable = SlotTable.readFrom(input);
     lastTimestampMicros = input.getLong();
     sites.readFrom(input);
+    splits.readFrom(input);
     maxUndatedIds = input.getLong();
     testCluster = input.get() != 0;
     settings = null;
@@ -403,6 +424,10 @@ public final class SequencerState {
 
   public SiteState getSites() {
     return sites;
+  }
+
+  public SplitState getSplits() {
+    return splits;
   }
 
   public CalendarState getCalendar() {

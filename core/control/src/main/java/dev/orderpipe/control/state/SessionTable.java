@@ -103,6 +103,25 @@ public final class SessionTable {
     }
   }
 
+  /** Restarts the gateways' sessions in the child of a split, and closes all others. */
+  void applyFork(long sequence) {
+    for (int id = 0; id < Sessions.COUNT; id++) {
+      Session session = sessions[id];
+      if (session.isOpen() && Sessions.isGateway(id)) {
+        sessions[id] =
+            new Session(
+                sequence,
+                session.gatewayEpoch(),
+                session.nonce(),
+                session.address(),
+                session.openMicros());
+        nextRequestNumbers[id] = 0;
+      } else if (session.isOpen()) {
+        closeSession(id, sequence);
+      }
+    }
+  }
+
   void setNextRequestNumber(int sessionId, long requestNumber) {
     nextRequestNumbers[sessionId] = requestNumber;
   }

@@ -111,7 +111,7 @@ final class SiteRecordCodec {
     batch.endRecord(type.getCode(), type.getBlockLength());
   }
 
-  private static ByteBuffer wrapBody(Buffer buffer, int offset, int length) {
+  static ByteBuffer wrapBody(Buffer buffer, int offset, int length) {
     return ByteBuffer.wrap(buffer.byteArray(), offset, length).order(ByteOrder.LITTLE_ENDIAN);
   }
 }

@@ -8,6 +8,7 @@ import dev.orderpipe.control.state.SiteRecord.StandbyRemoved;
 import dev.orderpipe.control.state.SiteRecord.TimelineStarted;
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.protocol.Flags;
+import dev.orderpipe.protocol.partition.SplitPlan;
 import dev.orderpipe.protocol.site.Admission;
 import dev.orderpipe.protocol.site.Site;
 import dev.orderpipe.protocol.site.SiteMap;
@@ -22,7 +23,8 @@ import java.util.List;
  * the same entries, so only {@code localSiteId} makes their states differ.
  */
 public final class SiteState {
-  static final int MAX_ENCODED_BYTES = SiteMap.MAX_ENCODED_BYTES + Long.BYTES + Integer.BYTES + 1;
+  static final int MAX_ENCODED_BYTES =
+      SiteMap.MAX_ENCODED_BYTES + 2 * Long.BYTES + Integer.BYTES + 1;
 
   private SiteMap map = SiteMap.INITIAL;
 
@@ -34,6 +36,9 @@ public final class SiteState {
 
   /** Whether the log starts at a backup, and has no timeline of its own yet. */
   private boolean isRestored;
+
+  /** The attempt of the split whose child holds this copy of its parent's log, or else 0. */
+  private long childAttempt;
 
   SiteState() {}
 
@@ -53,9 +58,18 @@ public final class SiteState {
     return isPrimary() && !map.isSealed() && !isRestored;
   }
 
-  /** Returns whether the local site started the current timeline, even if that is sealed. */
+  /** Returns whether the local nodes own the current timeline, even if that is sealed. */
   public boolean isPrimary() {
-    return map.isPrimary(localSiteId);
+    return map.isPrimary(localSiteId) && !isUnforkedChild();
+  }
+
+  /** Returns whether the local nodes are a split's child, and their log is still the parent's. */
+  public boolean isUnforkedChild() {
+    return childAttempt != 0;
+  }
+
+  public long getChildAttempt() {
+    return childAttempt;
   }
 
   public boolean isRestored() {
@@ -131,6 +145,32 @@ public final class SiteState {
         map.getRole(started.siteId()) != SiteRole.REMOVED, "a registered site starts a timeline");
   }
 
+  /** Replaces the parent's nodes by those of the child of {@code plan}. */
+  void applyFork(SplitPlan plan, long sequence) {
+    Invariants.check(
+        plan.attempt() == childAttempt, "only its own child forks", plan.attempt(), childAttempt);
+    childAttempt = 0;
+    if (map.primary().exists()) {
+      Site standby = map.standby().exists() ? plan.findSite(map.standby().id()) : Site.NONE;
+      map =
+          new SiteMap(
+              sequence,
+              map.timeline(),
+              map.losses(),
+              plan.findSite(map.primary().id()),
+              standby,
+              map.maxLagMillis(),
+              map.sealedForId(),
+              map.admission());
+    }
+    localGeneration = isPrimary() ? map.timeline().getGeneration() : 0;
+  }
+
+  /** Makes this the state of the child of the pending split with {@code attempt}. */
+  void moveToChild(long attempt) {
+    childAttempt = attempt;
+  }
+
   /** Makes this the state of the registered standby. */
   void moveToStandby() {
     localSiteId = map.standby().id();
@@ -156,6 +196,7 @@ public final class SiteState {
   void writeTo(ByteBuffer output) {
     map.writeTo(output);
     output.putLong(localSiteId).putInt(localGeneration).put(Flags.encode(isRestored));
+    output.putLong(childAttempt);
   }
 
   void readFrom(ByteBuffer input) {
@@ -163,5 +204,6 @@ public final class SiteState {
     localSiteId = input.getLong();
     localGeneration = input.getInt();
     isRestored = input.get() != 0;
+    childAttempt = input.getLong();
   }
 }

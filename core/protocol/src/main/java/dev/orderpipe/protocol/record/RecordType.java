@@ -104,6 +104,14 @@ public enum RecordType {
       TimelineStartedEncoder.TEMPLATE_ID, TimelineStartedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
   ADMISSION_CHANGED(
       AdmissionChangedEncoder.TEMPLATE_ID, AdmissionChangedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
+  SPLIT_RESERVED(
+      SplitReservedEncoder.TEMPLATE_ID, SplitReservedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
+  SPLIT_PREPARED(
+      SplitPreparedEncoder.TEMPLATE_ID, SplitPreparedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
+  SPLIT_CANCELLED(
+      SplitCancelledEncoder.TEMPLATE_ID, SplitCancelledEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
+  SPLIT_COMMITTED(
+      SplitCommittedEncoder.TEMPLATE_ID, SplitCommittedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
 
   // ForwardedRequest
   NEW_ORDER(ForwardedRequest.ORDER_CODE, 0, Sender.STAGE),

@@ -8,7 +8,12 @@ import dev.orderpipe.protocol.site.SiteRole;
  * A message about the sites of a partition. It names the cluster instead of a site, so it can cross
  * between sites. Each may be lost, delayed or repeated.
  */
-public sealed interface SiteMessage extends SlotMessage {
+public sealed interface SiteMessage extends SlotMessage
+    permits SplitMessage,
+        SiteMessage.MapRequest,
+        SiteMessage.MapUpdate,
+        SiteMessage.Status,
+        SiteMessage.Command {
   /** Client to sequencer, which answers with a {@link MapUpdate}. */
   record MapRequest() implements SiteMessage {}
 

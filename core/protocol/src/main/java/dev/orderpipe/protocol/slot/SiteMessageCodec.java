@@ -32,6 +32,7 @@ final class SiteMessageCodec {
 
   static void writeMessage(SiteMessage message, ByteBuffer output) {
     switch (message) {
+      case SplitMessage split -> SplitMessageCodec.writeMessage(split, output);
       case MapRequest _ -> output.put(MAP_REQUEST);
       case MapUpdate(SiteMap map, long standbySequence) -> {
         map.writeTo(output.put(MAP_UPDATE));
@@ -78,7 +79,7 @@ final class SiteMessageCodec {
               ACTIONS.get(input.get()),
               Site.readFrom(input),
               input.getInt());
-      default -> null;
+      default -> SplitMessageCodec.readFields(type, input);
     };
   }
 }

@@ -110,6 +110,7 @@ final class StatusSender {
     status
         .view(committed.getSites().toClientView(log.getView()))
         .siteMapVersion(committed.getSites().getMap().version())
+        .mapVersion(committed.getSplits().getMapVersion())
         .commitDelayMicros(commitDelay.getDelayMicros())
         .leaderSlot((byte) log.getLeaderSlot())
         .fromLeader(Flags.encode(log.isLeader()))

@@ -17,6 +17,7 @@ import dev.orderpipe.protocol.slot.SiteMessage.MapRequest;
 import dev.orderpipe.protocol.slot.SiteMessage.MapUpdate;
 import dev.orderpipe.protocol.slot.SiteMessage.Status;
 import dev.orderpipe.protocol.slot.SlotDatagram;
+import dev.orderpipe.protocol.slot.SplitMessage;
 import dev.orderpipe.protocol.transport.SlotChannel;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -123,6 +124,7 @@ public final class SiteAgent implements SlotChannel.SiteListener {
       case MapRequest _ ->
           channel.sendMessage(new MapUpdate(newestMap, getStandbySequence()), principal, source);
       case MapUpdate(SiteMap map, _) -> adoptMap(map);
+      case SplitMessage _ -> {}
       case Status status -> onStatus(status, source, nowNs);
       case Command received -> {
         if (received.siteId() == getSiteId() && isCaughtUp) {

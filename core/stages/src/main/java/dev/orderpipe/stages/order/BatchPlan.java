@@ -6,6 +6,7 @@ import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
+import dev.orderpipe.protocol.record.CommandAccounts;
 import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RecordValidator;
@@ -118,6 +119,12 @@ final class BatchPlan {
 
   private void planOtherRecord(BatchReader input, PlannedRecord record) {
     Reason validationResult = validator.validate(input);
+    record.account =
+        validationResult == Reason.OK
+            ? CommandAccounts.findAccount(
+                input.getRecordType(), input.getBuffer(), input.getBodyOffset())
+            : CommandAccounts.NO_ACCOUNT;
+    record.hasAccount = record.account != CommandAccounts.NO_ACCOUNT;
     if (validationResult == Reason.OK && input.getRecordType() == RecordType.GATEWAY_REJECTION) {
       validationResult = Reason.GATEWAY_REJECTED;
     }
@@ -136,6 +143,7 @@ final class BatchPlan {
   private void hashRequest(PlannedRecord record) {
     RequestReader request = this.request;
     SipHash128 idHash = this.idHash;
+    record.hasAccount = true;
     record.account = request.getAccount();
     record.day = request.getEpochDay();
     record.orderDay = request.getOrderEpochDay();

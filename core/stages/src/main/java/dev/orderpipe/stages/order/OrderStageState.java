@@ -4,6 +4,7 @@ import dev.orderpipe.io.Worker;
 import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.partition.HashRange;
 import dev.orderpipe.protocol.site.Admission;
 import dev.orderpipe.storage.CorruptFileException;
 import dev.orderpipe.storage.FileStore;
@@ -24,6 +25,10 @@ final class OrderStageState {
   private long maxUndatedIds = Long.MAX_VALUE;
   private int endOfDayCount;
   private Admission admission = Admission.OPEN;
+
+  /** All hashes until a split, because no client addresses an initial partition wrongly. */
+  private HashRange range = HashRange.ALL;
+
   private long settingsHash;
 
   /** {@code words} are the result of {@link #readFile}. */
@@ -34,6 +39,7 @@ final class OrderStageState {
       maxUndatedIds = words.get();
       endOfDayCount = (int) words.get();
       admission = Admission.fromCode((int) words.get());
+      range = new HashRange(words.get(), words.get());
       dates.decodeState(words);
     }
     updateSettingsHash();
@@ -101,6 +107,15 @@ final class OrderStageState {
     updateSettingsHash();
   }
 
+  HashRange getRange() {
+    return range;
+  }
+
+  void setRange(HashRange range) {
+    this.range = range;
+    updateSettingsHash();
+  }
+
   Admission getAdmission() {
     return admission;
   }
@@ -122,7 +137,13 @@ final class OrderStageState {
 
   private long[] encodeSettings() {
     return new long[] {
-      hashKey.high(), hashKey.low(), maxUndatedIds, endOfDayCount, admission.getCode()
+      hashKey.high(),
+      hashKey.low(),
+      maxUndatedIds,
+      endOfDayCount,
+      admission.getCode(),
+      range.firstHash(),
+      range.lastHash()
     };
   }
 

@@ -5,6 +5,7 @@ import dev.orderpipe.io.Invariants;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.partition.SplitCommit;
 import dev.orderpipe.protocol.record.AdmissionChangedDecoder;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.BatchReader;
@@ -136,7 +137,9 @@ public final class OrderStateMachine implements StateMachine {
     PlannedRecord[] records = plan.records;
     for (int i = 0; i < plan.recordCount; i++) {
       PlannedRecord record = records[i];
-      if (record.kind >= PlannedRecord.TRANSFER) {
+      if (!state.getRange().containsAccount(record.account) && record.hasAccount) {
+        editor.replaceByReason(record, Reason.WRONG_PARTITION);
+      } else if (record.kind >= PlannedRecord.TRANSFER) {
         rules.applyRequest(record);
       } else {
         applyOtherRecord(record);
@@ -199,6 +202,14 @@ public final class OrderStateMachine implements StateMachine {
           state.setAdmission(
               Admission.fromCode(
                   buffer.getByte(offset + AdmissionChangedDecoder.admissionEncodingOffset())));
+      case SPLIT_COMMITTED ->
+          state.setRange(
+              SplitCommit.decodeBody(
+                      buffer,
+                      offset,
+                      BatchLayout.getRecordLength(buffer, record.outputOffset)
+                          - BatchLayout.RECORD_HEADER_BYTES)
+                  .getOwnedRange());
       case END_OF_DAY -> {
         Reason reason =
             state.applyEndOfDay(buffer.getInt(offset + EndOfDayDecoder.numberEncodingOffset()));

@@ -33,6 +33,9 @@ final class PlannedRecord {
   /** The offset of the record's header in the planned output. */
   int outputOffset;
 
+  /** Whether {@code account} is set, and so selects the record's partition. */
+  boolean hasAccount;
+
   // The other fields are set only for a valid record with a request ID. Days are epoch days, or 0.
   long sequence;
   long account;

@@ -221,7 +221,8 @@ final class ReplySender {
         .sessionId(session.id())
         .sessionNumber(session.number())
         .epoch(epoch)
-        .confirmed(Flags.encode(confirmed));
+        .confirmed(Flags.encode(confirmed))
+        .mapVersion(sessions.getMapVersion());
     outbox.getBuffer().putBytes(header.limit(), runs, offset, length);
   }
 }

@@ -9,6 +9,7 @@ import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.partition.SplitCommit;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
@@ -239,6 +240,8 @@ public final class ReplyStateMachine implements StateMachine {
           sessions.closeSession(
               closed.wrap(buffer, offset, SessionClosedDecoder.BLOCK_LENGTH, VERSION).sessionId());
       case DAYS_CHANGED -> decisions.dropBefore(getFirstKeptSequence(input));
+      case SPLIT_COMMITTED ->
+          sessions.applySplit(SplitCommit.decodeRecord(input), input.getSequence());
       case END_OF_DAY, ACTIVATE_VERSION -> {}
       default -> {
         if (input.getRecordType().getSender() != RecordType.Sender.SEQUENCER) {

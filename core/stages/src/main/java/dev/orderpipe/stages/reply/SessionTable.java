@@ -2,6 +2,7 @@ package dev.orderpipe.stages.reply;
 
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.partition.SplitCommit;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -15,8 +16,10 @@ final class SessionTable {
   static final class Capture {
     private final ClientSession[] sessions;
     private final byte[][] replies;
+    private final int mapVersion;
 
-    private Capture(ClientSession[] sessions, byte[][] replies) {
+    private Capture(ClientSession[] sessions, byte[][] replies, int mapVersion) {
+      this.mapVersion = mapVersion;
       this.sessions = sessions;
       this.replies = replies;
     }
@@ -28,6 +31,7 @@ final class SessionTable {
         sessions[i].writeTo(output, replies[i]);
       }
       output.writeBoolean(false);
+      output.writeInt(mapVersion);
     }
   }
 
@@ -35,6 +39,9 @@ final class SessionTable {
   private final BitSet openIds = new BitSet(Sessions.COUNT);
   private final BitSet changedSessionIds = new BitSet(Sessions.COUNT);
   private long contentHash;
+
+  /** That of the newest split in the log. Each message to a client names it. */
+  private int mapVersion;
 
   /** Returns the set to which each change adds its session's ID. The reader removes them. */
   BitSet getChangedSessionIds() {
@@ -45,12 +52,13 @@ final class SessionTable {
     while (input.readBoolean()) {
       openSession(ClientSession.readFrom(input));
     }
+    setMapVersion(input.readInt());
   }
 
   /** Copies only the replies, because the code of a checkpoint mostly runs in the interpreter. */
   Capture captureSessions() {
     int count = openIds.cardinality();
-    Capture capture = new Capture(new ClientSession[count], new byte[count][]);
+    Capture capture = new Capture(new ClientSession[count], new byte[count][], mapVersion);
     for (int i = 0, id = -1; i < count; i++) {
       id = openIds.nextSetBit(id + 1);
       ClientSession session = Objects.requireNonNull(sessions[id]);
@@ -97,5 +105,26 @@ final class SessionTable {
     replies.appendRun(run, oldestUnanswered);
     contentHash += replies.getContentHash();
     changedSessionIds.set(session.id());
+  }
+
+  int getMapVersion() {
+    return mapVersion;
+  }
+
+  /** In the child, the gateways' sessions restart with {@code sequence}, and all others close. */
+  void applySplit(SplitCommit commit, long sequence) {
+    setMapVersion(commit.mapVersion());
+    for (int id = 0; commit.isChild() && id < sessions.length; id++) {
+      ClientSession session = sessions[id];
+      closeSession(id);
+      if (session != null && Sessions.isGateway(id)) {
+        openSession(new ClientSession(id, sequence, session.address(), new ReplyLog()));
+      }
+    }
+  }
+
+  private void setMapVersion(int version) {
+    contentHash += version - mapVersion;
+    mapVersion = version;
   }
 }

@@ -1,0 +1,44 @@
+# A split clones a partition, and both logs fork at one record
+
+**Problem.** A cluster could never get another partition. Entries of the request index have no account, so they cannot be moved by range.
+
+## Steps
+
+| Step | Logged in | Effect |
+|---|---|---|
+| 1. `SplitReserved(attempt, parent, child)` | Partition 0 | The child gets the next partition number. One split runs at a time, so numbers are dense and splits are totally ordered |
+| 2. `SplitPrepared(plan)` | The parent | Names the child's hosts and ports at every site. Supervisors find it, and start the child's nodes |
+| 3. | | The nodes copy a checkpoint, and follow the parent's log as a standby does. They answer no client. The parent's leader samples the accounts of its requests |
+| 4. `SplitCommitted` | Both | The parent logs it once the child of every site has caught up. The boundary is the median of the sample |
+
+The command only logs steps 1 and 2, and waits. `SplitCancelled(attempt)` at the parent ends an attempt before step 4, and so does a data loss.
+
+**The child never copies the parent's `SplitCommitted`.** When that is its next entry, it appends the same bytes with `isChild` set. Both logs share
+the records through `forkSequence`, and each has its own `SplitCommitted` at `forkSequence + 1`, in a batch of its own.
+
+## Contract
+
+- **Ranges.** The parent keeps the hashes below the boundary, and the child gets the rest. A group hashes as one account.
+- **Order stage.** From the record on, every record that names an account or a group of the other half gets `wrong_partition`, before the index
+  lookup. It uses no key, and the result has no sequence number. Commands without an account are executed as before.
+- **Risk stage.** It may sweep from the record on, because no half needs the other's state. It divides the firm's budget there.
+- **Retries.** Both halves keep the whole index. A decision with a sequence number up to `forkSequence` is the parent's.
+- **Map.** `SessionStatus.mapVersion` and `Replies.mapVersion` are the version of the newest split in that partition's log. A client that knows a
+  lower one sends `SplitRequest(child)`. A sequencer that knows that split answers `SplitUpdate(split, site)`, with the child's nodes at its own site.
+  `SessionStatus.partitionCount` stays the initial count. `cluster.toml` gets one `[[partition]]` per committed split.
+- **Sessions.** At the child, each open gateway session continues with its nonce and epoch, the number `forkSequence + 1`, and request number 0.
+  Operators' sessions are closed.
+- **Timelines.** The child inherits the timeline, its losses, the admission and the lag limit. An ExecID names the partition, so it stays unique.
+- **Feed and audit.** The child's record starts at its first checkpoint, before the fork. Rows through `forkSequence` are copies of the parent's, and
+  readers skip them. The hash chain continues from the parent's entry with `forkSequence`. The parent's rows include the `wrong_partition` answers.
+- **Standby.** The standby's child follows the standby's parent, derives the same record, and is then the standby of the primary's child.
+  A promotion can lose a split, as it can any record: it is lost if the parent's new timeline forks at or before its `forkSequence`.
+
+## Differences from the first design
+
+| First design | Counterexample or cost | Now |
+|---|---|---|
+| The child copies `SplitCommitted`, and is then promoted | It would sweep its own accounts in that batch, so both sides needed a later record to start the sweep | One record, with a side |
+| The parent keeps its log until the child has a stable checkpoint | A slow child would fill the parent's disk | The child reads the audit record, and `CheckpointGate` already makes its checkpoints stable locally |
+| A crash before the commit discards the child | A change of leader would waste a copy of minutes | Only `--cancel` or a data loss does |
+| The command chooses the child's number | Two commands on different machines choose the same one | Partition 0 reserves it |

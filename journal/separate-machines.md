@@ -9,3 +9,33 @@ Emulated servers share one kernel, one disk and a network with a round trip of 3
 3. Do three one-core machines hold the 150,000/s and the p50 of 6 ms that their emulation holds? A fleet is made of those.
 
 The smallest cluster for that is three servers and one load machine of each size.
+
+## First run, on `7f99263b`
+
+EPYC VMs on shared hosts, whose speeds differ by up to a factor of two. The MTU is 9,000. The round trip had a p50 of 1.4 ms and a p99 of 3.0 to 4.5, and a bare sync took 0.12 ms.
+The tunnel delivered at most 200 MB/s to an 8-core machine, and 55 MB/s to a one-core one. There were 20 gateways with a socket each, and every answer was checked. Each row is one run, in ms.
+
+| Servers | Load | p50 | p99 | Worst second | Remark |
+|---|---|--:|--:|--:|---|
+| 3 x 8 | The probe at 400,000/s, twice | 2.7, 3.3 | 6.4, 9.4 | | It answers from the first copy, and sends once per millisecond |
+| | 400,000/s, twice | 4.1, 4.2 | 13.2, 8.0 | 36, 21 | |
+| | The same, sending once per millisecond | 3.6 | 21.9 | 42 | |
+| | The same, with shared sockets | 4.0 | 12.8 | 22 | A twelfth of the gateways' datagrams |
+| | 1,000,000/s | 5.7 | 102 | 169 | |
+| | 1,600,000/s | 56 | Late | | 1,340,000/s decided. The leader changed twice, as too slow |
+| 3 x 1 | The probe at 2,700/s, twice | 5.0, 10.8 | 10.7, 29.8 | | |
+| | 2,700/s, a fleet partition's share; twice | 18.3, 12.5 | 75, 38 | 121, 73 | |
+| | 32,000/s | 29.7 | 103 | 153 | |
+| | 80,000/s | 51 | 141 | 170 | Nothing refused. `202164c2` was saturated at 60,000/s |
+
+1. The p50 is 1.3 to 1.5 times the probe's. The host withheld 0.1 to 1 core from one of the servers, and an answer needs two of them.
+2. No, on large servers: the tunnel takes half a core of eight, and a twelfth of the gateways' datagrams leaves the p50 as it is.
+3. No. At 2,700/s, the servers were 45 to 99% busy, against 25% at half that rate in the emulation. The slowest one, in percent of its core:
+
+| Java code | Kernel, for the nodes | Tunnel | Kernel workers, and the host's memory scan | Compiler and background threads | Idle |
+|--:|--:|--:|--:|--:|--:|
+| 28 | 15 | 18 | 9 | 4 | 22 |
+
+There were 157 rounds per second. In each, a follower's machine sent 25 datagrams, of which 12 were replies, and a log write took 1.2 to 1.7 ms from submission to completion.
+A datagram between machines costs about 60 us on each side there, four times the emulation's. The copies that the design requires are about 12 out and 12 in per round,
+so 1.5 ms of a core that also runs four processes with cold caches. A relay between gateways and partitions would not change that, and would add two hops and two waits.

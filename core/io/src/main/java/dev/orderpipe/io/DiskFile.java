@@ -46,6 +46,14 @@ public interface DiskFile extends Closeable {
   /** Hints that the first {@code length} bytes, which are written back, need not stay cached. */
   default void evictFromCache(long length) {}
 
+  /** Extends the file to at least {@code length} bytes, whose later writes need no free space. */
+  default void allocate(long length) throws IOException {
+    byte[] zeros = new byte[64 << 10];
+    for (long position = getLength(); position < length; position += zeros.length) {
+      write(position, zeros, 0, (int) Math.min(zeros.length, length - position));
+    }
+  }
+
   void truncate(long length) throws IOException;
 
   void sync() throws IOException;

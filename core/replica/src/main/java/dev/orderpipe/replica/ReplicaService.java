@@ -57,6 +57,7 @@ public final class ReplicaService implements NodeService {
   private final RedundancyTracker redundancy;
   private final SnapshotCleaner cleaner;
   private final DiskSpaceMonitor diskSpace;
+  private final DiskReserve reserve;
   private final Reporter reporter;
   private final BackgroundTurns turns;
   private final AtomicLong unverifiedGauge;
@@ -94,6 +95,7 @@ public final class ReplicaService implements NodeService {
             context.settings().minFreeDiskBytes(),
             snapshotWorker,
             context.getMetrics());
+    reserve = new DiskReserve(context, snapshotWorker);
     reporter = new Reporter(context, link, history, diskSpace);
     turns = context.snapshots().getFileStore().getTurns();
     turns.assignSlot(context.self().slot(), environment.getClock());
@@ -159,6 +161,7 @@ public final class ReplicaService implements NodeService {
       return recovery.doWork(nowNs);
     }
     running = new RunningStage(context, loaded, link, view, history, snapshotWorker, redundancy);
+    reserve.extendFor(loaded.files());
     return 1;
   }
 
@@ -170,6 +173,7 @@ public final class ReplicaService implements NodeService {
     }
     checkDiskFailure(stage);
     if (cleaner.isDue(pinned.getVersion(), nowNs)) {
+      reserve.extendFor(stage.getSnapshotFiles());
       cleaner.startCleanup(view.createRetention(), pinned.getVersion(), nowNs);
     }
     return stage.doWork(nowNs) + recovery.restoreStableCheckpoint(stage, nowNs);
@@ -230,7 +234,7 @@ public final class ReplicaService implements NodeService {
     CheckpointId checkpoint =
         running == null ? CheckpointId.INITIAL : running.getDurableCheckpoint();
     if (running != null) {
-      diskSpace.setSnapshotFileCount(running.getSnapshotFileCount());
+      diskSpace.setSnapshotFileCount(running.getSnapshotFiles().size());
     }
     boolean isVerified = running != null && running.hasVerifiedFiles();
     unverifiedGauge.setRelease(isVerified ? 0 : 1);

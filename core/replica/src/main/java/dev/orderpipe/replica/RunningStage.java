@@ -23,7 +23,9 @@ import dev.orderpipe.replica.stage.Prefetcher;
 import dev.orderpipe.replica.stage.Responder;
 import dev.orderpipe.replica.stage.StateMachine;
 import dev.orderpipe.storage.CorruptFileException;
+import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -301,8 +303,8 @@ final class RunningStage implements Agent, MessageHandler {
     checkpointer.forgetFailures();
   }
 
-  int getSnapshotFileCount() {
-    return checkpointer.getDurableFiles().size();
+  List<StoredFile> getSnapshotFiles() {
+    return checkpointer.getDurableFiles();
   }
 
   CheckpointId getDurableCheckpoint() {

@@ -24,6 +24,7 @@ import dev.orderpipe.sequencer.stream.LogAppender;
 import dev.orderpipe.sequencer.stream.Stamper;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The leader of one view. Whenever the log can start a disk write, it stamps what has accumulated:
@@ -31,6 +32,12 @@ import java.util.List;
  * unless that waits for the next round.
  */
 final class Leader implements LogAppender {
+  /**
+   * A log write takes at least one block, and a full disk leaves only the preallocated segments.
+   * See journal/bug-two-full-disks.md.
+   */
+  private static final long LOW_DISK_ROUND_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private final List<Policy> policies = new ArrayList<>();
 
   private final ReplicatedLog log;
@@ -42,6 +49,8 @@ final class Leader implements LogAppender {
   private final SiteAgent sites;
   private boolean reviewPending;
   private boolean awaitingRound;
+  private boolean hasLowDisk;
+  private long lastRoundNs;
 
   Leader(
       SequencerSettings settings,
@@ -83,13 +92,14 @@ final class Leader implements LogAppender {
   @Override
   public void reviewCluster() {
     reviewPending = !monitor.isIsolated();
+    hasLowDisk = monitor.hasLowDisk();
     intake.expireSessions();
   }
 
   @Override
   public int appendBatches(long nowNs) {
     intake.getPrefetchGates().advanceGates(nowNs);
-    awaitingRound = nowNs < batching.getNextRoundNs() && intake.hasRequests();
+    awaitingRound = nowNs < getNextRoundNs() && intake.hasRequests();
     int batchCount = 0;
     while (log.canAppend()
         && stamper.getState().getSites().isDeciding()
@@ -98,6 +108,7 @@ final class Leader implements LogAppender {
     }
     if (batchCount > 0) {
       batching.recordRound(nowNs);
+      lastRoundNs = nowNs;
     }
     if (!intake.hasRequests()) {
       batching.recordEmptyQueues();
@@ -113,8 +124,13 @@ final class Leader implements LogAppender {
   @Override
   public long getNextDeadlineNs() {
     return Math.min(
-        awaitingRound ? batching.getNextRoundNs() : Long.MAX_VALUE,
+        awaitingRound ? getNextRoundNs() : Long.MAX_VALUE,
         intake.getPrefetchGates().getNextDeadlineNs());
+  }
+
+  private long getNextRoundNs() {
+    return Math.max(
+        batching.getNextRoundNs(), hasLowDisk ? lastRoundNs + LOW_DISK_ROUND_INTERVAL_NS : 0);
   }
 
   /**

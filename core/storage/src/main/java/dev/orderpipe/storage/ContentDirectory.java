@@ -32,7 +32,7 @@ final class ContentDirectory {
   private static final Pattern COMPLETE_NAME =
       Pattern.compile("[0-9a-f]{32}" + Pattern.quote(COMPLETE_SUFFIX));
 
-  private final Disk disk;
+  private final SpillingDisk disk;
   private final Set<ContentHash> completeHashes =
       new TreeSet<>(
           Comparator.comparingLong(ContentHash::high).thenComparingLong(ContentHash::low));
@@ -46,7 +46,7 @@ final class ContentDirectory {
   /** These files stay on the disk until they are replaced or unreferenced, but count as missing. */
   private final Set<ContentHash> unreadableHashes = new HashSet<>();
 
-  ContentDirectory(Disk disk) throws IOException {
+  ContentDirectory(SpillingDisk disk) throws IOException {
     this.disk = disk;
     for (String name : disk.listFiles()) {
       if (name.endsWith(PARTIAL_SUFFIX)) {
@@ -66,8 +66,8 @@ final class ContentDirectory {
     return partialFileCount.incrementAndGet() + PARTIAL_SUFFIX;
   }
 
-  DiskFile openPartial(String partialName, Disk.Mode mode) throws IOException {
-    return disk.open(partialName, mode);
+  DiskFile openPartial(String partialName, Disk.Mode mode, boolean maySpill) throws IOException {
+    return maySpill ? disk.createSpillableFile(partialName, mode) : disk.open(partialName, mode);
   }
 
   void deletePartial(String partialName) throws IOException {

@@ -1,6 +1,7 @@
 package dev.orderpipe.storage;
 
 import dev.orderpipe.io.Disk;
+import dev.orderpipe.storage.PartialFile.Purpose;
 import java.io.IOException;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
@@ -10,14 +11,14 @@ import org.jspecify.annotations.Nullable;
  * all methods except {@link #pin} and {@link #unpin} may block, so after start-up only worker jobs
  * call them.
  *
- * <p>The store owns the names on its disk that end in {@code .data} or {@code .partial}, and
- * ignores all others. A reader that finds a file corrupt deletes it. An unreadable file counts as
- * missing.
+ * <p>The store owns the names on its disk that end in {@code .data} or {@code .partial}, and {@code
+ * reserve}. It ignores all others. A reader that finds a file corrupt deletes it. An unreadable
+ * file counts as missing.
  */
 public final class FileStore {
   private final BufferPool writeBuffers = new BufferPool(PartialFile.CHUNK_BYTES);
   private final BufferPool readBuffers = new BufferPool(StoredFileReader.CHUNK_BYTES);
-  private final Disk disk;
+  private final SpillingDisk disk;
   private final ContentDirectory directory;
   private final DescriptorBudget descriptors;
   private final WritePacer pacer;
@@ -25,8 +26,8 @@ public final class FileStore {
 
   /** Opens the store on {@code disk}, and deletes the files that a crash left incomplete. */
   public FileStore(Disk disk) throws IOException {
-    this.disk = disk;
-    directory = new ContentDirectory(disk);
+    this.disk = new SpillingDisk(disk);
+    directory = new ContentDirectory(this.disk);
     descriptors = new DescriptorBudget(disk);
     pacer = new WritePacer(disk);
     turns = new BackgroundTurns(pacer);
@@ -38,11 +39,26 @@ public final class FileStore {
 
   /** Starts a new file with the logical {@code name}, which only a recovery will read. */
   public StoredFileWriter createWriter(String name) throws IOException {
-    return createWriter(name, CachePolicy.BYPASS);
+    return new StoredFileWriter(
+        directory, pacer, writeBuffers, name, CachePolicy.BYPASS, Purpose.SNAPSHOT, null);
   }
 
+  /** Starts a file that a running store needs. On a full disk it goes into the reserve. */
   public StoredFileWriter createWriter(String name, CachePolicy cachePolicy) throws IOException {
-    return new StoredFileWriter(directory, pacer, writeBuffers, name, cachePolicy, null);
+    return new StoredFileWriter(
+        directory, pacer, writeBuffers, name, cachePolicy, Purpose.STORE, null);
+  }
+
+  /**
+   * Extends the reserve to {@code bytes}, unless less than {@code minFreeBytes} would stay free.
+   */
+  public void extendReserve(long bytes, long minFreeBytes) throws IOException {
+    disk.getReserve().extendTo(bytes, minFreeBytes);
+  }
+
+  /** Makes the pinned {@code file} durable if it is in the reserve. One thread at a time. */
+  public void persistFile(StoredFile file) throws IOException {
+    disk.persistFile(ContentDirectory.getDiskName(file));
   }
 
   /** Switches off the pauses that keep each writer below 64 MB/s. Does not block. */
@@ -57,7 +73,7 @@ public final class FileStore {
   /** Starts a copy of a peer's {@code file}. Finishing it fails unless length and hash match. */
   public StoredFileWriter createReceiver(StoredFile file) throws IOException {
     return new StoredFileWriter(
-        directory, pacer, writeBuffers, file.name(), CachePolicy.KEEP, file);
+        directory, pacer, writeBuffers, file.name(), CachePolicy.KEEP, Purpose.RECEIVED, file);
   }
 
   /** Opens {@code file} for sequential reading, with verification of its hash. */

@@ -15,6 +15,15 @@ final class PartialFile implements Closeable {
   private static final int SYNC_INTERVAL_BYTES = 4 << 20;
   private static final int RECEIVED_WRITE_BYTES = 256 << 10;
 
+  enum Purpose {
+    /** Only a checkpoint needs the file, and fails without it. */
+    SNAPSHOT,
+    /** The stage stops without the file, so it spills into the reserve of a full disk. */
+    STORE,
+    /** A recovery waits for the file, so it is written without pauses. */
+    RECEIVED
+  }
+
   private final WritePacer pacer;
   private final String name;
   private final boolean isPaced;
@@ -22,15 +31,16 @@ final class PartialFile implements Closeable {
   private final DiskFile target;
   private long length;
 
-  /** A recovery waits for a received file, so that is written without pauses. */
   PartialFile(
-      ContentDirectory directory, WritePacer pacer, CachePolicy cachePolicy, boolean isReceived)
+      ContentDirectory directory, WritePacer pacer, CachePolicy cachePolicy, Purpose purpose)
       throws IOException {
     this.pacer = pacer;
     name = directory.createPartialName();
-    isPaced = !isReceived;
+    isPaced = purpose != Purpose.RECEIVED;
     isDirect = cachePolicy == CachePolicy.BYPASS;
-    target = directory.openPartial(name, isDirect ? Disk.Mode.DIRECT : Disk.Mode.WRITE);
+    target =
+        directory.openPartial(
+            name, isDirect ? Disk.Mode.DIRECT : Disk.Mode.WRITE, purpose == Purpose.STORE);
   }
 
   String getName() {

@@ -34,13 +34,14 @@ public final class StoredFileWriter extends OutputStream {
       BufferPool buffers,
       String name,
       CachePolicy cachePolicy,
+      PartialFile.Purpose purpose,
       @Nullable StoredFile expected)
       throws IOException {
     this.directory = directory;
     this.buffers = buffers;
     this.name = name;
     this.expected = expected;
-    target = new PartialFile(directory, pacer, cachePolicy, /* isReceived= */ expected != null);
+    target = new PartialFile(directory, pacer, cachePolicy, purpose);
     bytes = buffers.takeBuffer();
     buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).put(FileHeader.encode());
   }

@@ -69,6 +69,13 @@ final class SimulatedFile implements DiskFile {
   }
 
   @Override
+  public void allocate(long length) throws IOException {
+    if (length > getLength()) {
+      write(length - 1, new byte[1], 0, 1);
+    }
+  }
+
+  @Override
   public void truncate(long length) throws IOException {
     beginMutation();
     content.truncate(length);

@@ -27,11 +27,22 @@ class FullDiskTest {
   /** The load includes cancels, which a low disk alone does not stop. */
   @Test
   @KnownIssue(
-      cause = "a request needs two sequencers that can store it",
+      cause = "only two audit records can free the log, and this one has room for 64 writes",
       failure = "decisions with full disks")
   void cancelsAreDecidedWithTwoFullDisksInAGroup() throws IOException {
     assertDecidesWithTwoFullDisks(
         ClusterSpec.createDefault().withTinySettings(simulation.createRandom()), Role.SEQUENCER);
+  }
+
+  /** With a write per request, the two spare segments would last for about 10 s. */
+  @Test
+  void spareSegmentsOfTwoFullSequencersLastForOverAMinute() throws IOException {
+    SimulatedCluster cluster = startWithTwoFullDisks(ClusterSpec.createDefault(), Role.SEQUENCER);
+    simulation.runFor(Duration.ofMinutes(1));
+    long decidedCount = cluster.getLoad().getDecidedCount();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.getLoad().getDecidedCount()).isGreaterThan(decidedCount);
   }
 
   @ParameterizedTest
@@ -41,17 +52,11 @@ class FullDiskTest {
   }
 
   @Test
-  @KnownIssue(
-      cause = "a full run of request IDs needs a file",
-      failure = "decisions with full disks")
   void cancelsAreDecidedWithTwoFullOrderDisksAndFullBuffers() throws IOException {
     assertDecidesWithTwoFullDisks(createSpecWithSmallBuffers(), Role.ORDER);
   }
 
   @Test
-  @KnownIssue(
-      cause = "a full page of decisions needs a file",
-      failure = "decisions with full disks")
   void cancelsAreDecidedWithTwoFullReplyDisksAndFullBuffers() throws IOException {
     assertDecidesWithTwoFullDisks(createSpecWithSmallBuffers(), Role.REPLY);
   }
@@ -66,10 +71,11 @@ class FullDiskTest {
   void stageWithFullDisksUsesAllItsBuffersAndContinuesWhenSpaceReturns(Role role, String store)
       throws IOException {
     SimulatedCluster cluster = startWithTwoFullDisks(createSpecWithSmallBuffers(), role);
+    List<SimulatedNode> group = cluster.getGroup(0, role);
+    group.forEach(node -> node.getDataDisk().setUnwritableFiles("reserve"::equals));
     simulation.runFor(Duration.ofSeconds(3));
     long decidedCount = cluster.getLoad().getDecidedCount();
 
-    List<SimulatedNode> group = cluster.getGroup(0, role);
     group.forEach(node -> node.getDataDisk().setCapacityBytes(DEFAULT_CAPACITY_BYTES));
     simulation.runFor(Duration.ofSeconds(3));
 
@@ -79,6 +85,26 @@ class FullDiskTest {
           .containsEntry("replica_discards_disk_failure_total", 0L)
           .hasEntrySatisfying(
               store + "_write_stalls_total", count -> assertThat(count).isPositive());
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ORDER", "REPLY"})
+  void filesFromTheReserveSurviveARestartOnceACheckpointListsThem(Role role) throws IOException {
+    SimulatedCluster cluster = startWithTwoFullDisks(createSpecWithSmallBuffers(), role);
+    List<SimulatedNode> group = cluster.getGroup(0, role);
+    simulation.runFor(Duration.ofSeconds(3));
+    group.forEach(node -> node.getDataDisk().setCapacityBytes(DEFAULT_CAPACITY_BYTES));
+    simulation.runFor(Duration.ofSeconds(4));
+
+    group.forEach(SimulatedNode::crash);
+    group.forEach(SimulatedNode::startIfDown);
+    new ProgressChecker(cluster).awaitFullMembership();
+
+    for (SimulatedNode node : group) {
+      assertThat(node.getProcess().getMetrics().getValues())
+          .containsEntry("replica_snapshot_fetched_bytes_total", 0L)
+          .hasEntrySatisfying("replica_checkpoint_outdated", count -> assertThat(count).isZero());
     }
   }
 

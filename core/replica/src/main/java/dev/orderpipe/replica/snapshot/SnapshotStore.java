@@ -126,7 +126,7 @@ public final class SnapshotStore {
     manifest.files().forEach(fileStore::unpin);
   }
 
-  /** Makes the snapshot exist, atomically and durably. Its files must be durable and pinned. */
+  /** Makes the snapshot exist, atomically and durably. Its files must be pinned. */
   public void writeManifest(Manifest manifest) throws IOException {
     byte[] bytes = manifest.encode();
     if (bytes.length > MAX_MANIFEST_BYTES) {
@@ -136,6 +136,9 @@ public final class SnapshotStore {
               + " files exceeds "
               + MAX_MANIFEST_BYTES
               + " bytes");
+    }
+    for (StoredFile file : manifest.files()) {
+      fileStore.persistFile(file);
     }
     disk.replaceFile(getManifestName(manifest.getCheckpoint()), TEMPORARY_NAME, bytes);
     writtenIndexes.removeIf(index -> index >= manifest.position().index());

@@ -73,6 +73,13 @@ class ChannelFile implements DiskFile {
   }
 
   @Override
+  public void allocate(long length) throws IOException {
+    if (!Linux.isAvailable() || !Libc.allocateBlocks(path, length)) {
+      DiskFile.super.allocate(length);
+    }
+  }
+
+  @Override
   public void truncate(long length) throws IOException {
     writeChannel.truncate(length);
   }

@@ -37,6 +37,7 @@ public final class Libc {
   private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
   private static final int SYNC_FILE_RANGE_WRITE = 2;
   private static final NativeFunction SYNC_FILE_RANGE = new NativeFunction("sync_file_range");
+  private static final NativeFunction FALLOCATE = new NativeFunction("fallocate");
   private static final NativeFunction CLOSE = new NativeFunction("close");
 
   private Libc() {}
@@ -64,6 +65,17 @@ public final class Libc {
       POSIX_FADVISE.call(descriptor, 0, length, POSIX_FADV_DONTNEED, 0);
       closeDescriptor(descriptor);
     }
+  }
+
+  /** Allocates the first {@code length} bytes without writing them. Returns false on failure. */
+  public static boolean allocateBlocks(Path path, long length) {
+    int descriptor = openDescriptor(path, O_WRONLY);
+    if (descriptor < 0) {
+      return false;
+    }
+    boolean isAllocated = FALLOCATE.call(descriptor, 0, 0, length, 0) == 0;
+    closeDescriptor(descriptor);
+    return isAllocated;
   }
 
   public static void closeDescriptor(int descriptor) {

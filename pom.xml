@@ -53,7 +53,7 @@
     <output.directory>target</output.directory>
     <errorprone.options>-XepExcludedPaths:.*/target/generated-.*</errorprone.options>
     <nullaway.options>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.orderpipe -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.[A-Za-z]+</nullaway.options>
-    <argLine>-XX:+UseSerialGC --enable-native-access=ALL-UNNAMED</argLine>
+    <argLine>-XX:+UseSerialGC --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
   </properties>
 
   <dependencyManagement>

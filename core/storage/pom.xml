@@ -14,6 +14,13 @@
   <artifactId>orderpipe-storage</artifactId>
   <description>Replica files, request index and decision store</description>
 
+  <properties>
+    <!-- With a release, javac's warning about sun.misc.Unsafe in RawMemory cannot be suppressed. -->
+    <maven.compiler.release/>
+    <maven.compiler.source>25</maven.compiler.source>
+    <maven.compiler.target>25</maven.compiler.target>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.orderpipe</groupId>
@@ -33,4 +40,18 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <configuration>
+          <createMissingPackageInfoClass>false</createMissingPackageInfoClass>
+          <compilerArgs combine.children="append">
+            <arg>-XDignore.symbol.file</arg>
+          </compilerArgs>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

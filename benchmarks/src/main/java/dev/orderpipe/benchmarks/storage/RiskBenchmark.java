@@ -7,7 +7,6 @@ import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.io.system.disk.FileDisk;
-import dev.orderpipe.io.system.linux.HeapPages;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Role;
@@ -76,7 +75,6 @@ public final class RiskBenchmark implements Agent, Callable<Integer> {
   private boolean isBrokerage;
 
   public static void main(String[] arguments) {
-    HeapPages.start(/* slot= */ 0);
     System.exit(new CommandLine(new RiskBenchmark()).execute(arguments));
   }
 

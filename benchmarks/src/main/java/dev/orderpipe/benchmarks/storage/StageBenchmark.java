@@ -9,7 +9,6 @@ import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.system.SystemClock;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.io.system.disk.FileDisk;
-import dev.orderpipe.io.system.linux.HeapPages;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.BatchReader;
@@ -95,7 +94,6 @@ public final class StageBenchmark implements Agent, Callable<Integer> {
   private long stageStartNs;
 
   public static void main(String[] arguments) {
-    HeapPages.start(/* slot= */ 0);
     System.exit(new CommandLine(new StageBenchmark()).execute(arguments));
   }
 

@@ -233,7 +233,7 @@ final class Accounts extends RowCursor {
 
   /** {@code amount} is positive. */
   boolean isAvailable(long amount) {
-    return isAvailable(slab, offset, amount);
+    return isAvailable(address, amount);
   }
 
   /** Returns whether the exposures of the account and its group then still fit a long. */
@@ -294,7 +294,7 @@ final class Accounts extends RowCursor {
   }
 
   void addToOpenOrders(long countDifference, long valueDifference, int lifetime) {
-    addToTotals(slab, offset, getRow(), countDifference, valueDifference);
+    addToTotals(address, getRow(), countDifference, valueDifference);
     if (lifetime != DAY) {
       addToParts(countDifference, valueDifference, lifetime);
     }
@@ -311,19 +311,18 @@ final class Accounts extends RowCursor {
     if (candidateRow == ABSENT) {
       return false;
     }
-    long[] row = getSlab(candidateRow);
-    int start = getOffset(candidateRow);
-    long eventSequence = row[start + UPDATE_SEQUENCE];
+    long row = getAddress(candidateRow);
+    long eventSequence = getValue(row, UPDATE_SEQUENCE);
     long differences =
-        (row[start + ACCOUNT] ^ request.getAccount())
-            | (row[start + ATTRIBUTES] & ~IS_OPENED)
+        (getValue(row, ACCOUNT) ^ request.getAccount())
+            | (getValue(row, ATTRIBUTES) & ~IS_OPENED)
             | (eventSequence ^ expiry.getLatestEventSequence());
     if (differences != 0
-        || orderSequence < Math.max(eventSequence, row[start + CLOSE_SEQUENCE])
-        || (count > 0 && !isAvailable(row, start, value))) {
+        || orderSequence < Math.max(eventSequence, getValue(row, CLOSE_SEQUENCE))
+        || (count > 0 && !isAvailable(row, value))) {
       return false;
     }
-    addToTotals(row, start, candidateRow, count, value);
+    addToTotals(row, candidateRow, count, value);
     firm.add(DAY, value);
     return true;
   }
@@ -340,23 +339,21 @@ final class Accounts extends RowCursor {
         OPEN_COUNT.computeTotal(this, expiry, getValue(UPDATE_SEQUENCE)));
   }
 
-  private static boolean isAvailable(long[] row, int start, long amount) {
-    long balance = row[start + BALANCE];
+  private static boolean isAvailable(long row, long amount) {
+    long balance = getValue(row, BALANCE);
     return amount <= balance
-        && balance - amount >= row[start + FILLED_EXPOSURE] + row[start + TOTAL_VALUE];
+        && balance - amount >= getValue(row, FILLED_EXPOSURE) + getValue(row, TOTAL_VALUE);
   }
 
-  private void addToTotals(
-      long[] row, int start, int rowId, long countDifference, long valueDifference) {
+  private void addToTotals(long row, int rowId, long countDifference, long valueDifference) {
     recordChange(
         row,
-        start,
         rowId,
         weighValue(TOTAL_VALUE, valueDifference) + weighValue(TOTAL_COUNT, countDifference));
-    long value = row[start + TOTAL_VALUE] + valueDifference;
-    long count = row[start + TOTAL_COUNT] + countDifference;
-    row[start + TOTAL_VALUE] = value;
-    row[start + TOTAL_COUNT] = count;
+    long value = getValue(row, TOTAL_VALUE) + valueDifference;
+    long count = getValue(row, TOTAL_COUNT) + countDifference;
+    putValue(row, TOTAL_VALUE, value);
+    putValue(row, TOTAL_COUNT, count);
     checkSums(count, value);
   }
 

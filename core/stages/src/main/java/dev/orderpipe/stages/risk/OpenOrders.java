@@ -39,7 +39,7 @@ final class OpenOrders extends OrderRows {
   private int nameRow;
 
   OpenOrders(RiskTables tables, RiskState state) {
-    super(tables.orders());
+    super(tables.orders(), tables.orderOwners());
     accounts = state.accounts;
     fills = state.fills;
     instruments = state.instruments;

@@ -3,8 +3,8 @@ package dev.orderpipe.stages.risk;
 import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
 import dev.orderpipe.stages.table.LongTable;
-import dev.orderpipe.stages.table.TableSet;
-import java.util.Arrays;
+import dev.orderpipe.stages.table.Slabs;
+import dev.orderpipe.storage.block.RawMemory;
 
 /**
  * Finds an account's orders without a list, whose links would cost every order and cancel two cache
@@ -12,22 +12,18 @@ import java.util.Arrays;
  * reads instead of the rows. It is derived from the rows, and a vacated row keeps its tag.
  */
 final class OrderOwners {
-  private static final int CHUNK_BITS = 14;
-  private static final int CHUNK_MASK = (1 << CHUNK_BITS) - 1;
+  private static final int TAGS_PER_WORD = Long.BYTES / Character.BYTES;
+  private static final long LOWEST_TAG_BITS = 0x0001_0001_0001_0001L;
 
-  /** Spares are a quarter of the chunks, up to this number. */
-  private static final int MAX_SPARE_COUNT = 32;
+  private final Slabs words;
 
-  private char[][] chunks = {};
-  private boolean isAllocating;
+  OrderOwners(Slabs words) {
+    this.words = words;
+  }
 
-  /** {@code ordinal} is at most one more than the highest one so far. */
   void setOwner(int ordinal, int accountRow) {
-    int index = ordinal >>> CHUNK_BITS;
-    if (index == chunks.length) {
-      chunks = appendChunks(chunks, 1);
-    }
-    chunks[index][ordinal & CHUNK_MASK] = computeTag(accountRow);
+    long wordAddress = words.requireUnit(ordinal / TAGS_PER_WORD);
+    RawMemory.putChar(toTagAddress(wordAddress, ordinal), computeTag(accountRow));
   }
 
   /**
@@ -36,43 +32,21 @@ final class OrderOwners {
    */
   int findPreviousCandidate(int accountRow, int start, int end) {
     char tag = computeTag(accountRow);
-    for (int last = end - 1; last >= start; last = (last & ~CHUNK_MASK) - 1) {
-      char[] chunk = chunks[last >>> CHUNK_BITS];
-      int base = last & ~CHUNK_MASK;
-      int firstIndex = Math.max(0, start - base);
-      for (int index = last - base; index >= firstIndex; index--) {
-        if (chunk[index] == tag) {
-          return base + index;
-        }
+    for (int ordinal = end - 1; ordinal >= start; ordinal--) {
+      long wordAddress = words.getUnitAddress(ordinal / TAGS_PER_WORD);
+      long differences = RawMemory.getLong(wordAddress) ^ (tag * LOWEST_TAG_BITS);
+      long equalTags = (differences - LOWEST_TAG_BITS) & ~differences;
+      if ((equalTags & (LOWEST_TAG_BITS << (Character.SIZE - 1))) == 0) {
+        ordinal &= -TAGS_PER_WORD;
+      } else if (RawMemory.getChar(toTagAddress(wordAddress, ordinal)) == tag) {
+        return ordinal;
       }
     }
     return ABSENT;
   }
 
-  /** Allocates the next chunks before a table of {@code rowCount} rows needs them. */
-  void replenishChunks(TableSet tables, int rowCount) {
-    char[][] current = chunks;
-    int spareCount = Math.clamp(current.length / 4, 1, MAX_SPARE_COUNT);
-    if (!isAllocating
-        && rowCount > Math.max(1, 2L * current.length - spareCount) << (CHUNK_BITS - 1)) {
-      isAllocating = true;
-      tables.allocateInBackground(
-          () -> appendChunks(current, spareCount),
-          extended -> {
-            isAllocating = false;
-            if (chunks.length == current.length) {
-              chunks = extended;
-            }
-          });
-    }
-  }
-
-  private static char[][] appendChunks(char[][] chunks, int count) {
-    char[][] extended = Arrays.copyOf(chunks, chunks.length + count);
-    for (int index = chunks.length; index < extended.length; index++) {
-      extended[index] = new char[1 << CHUNK_BITS];
-    }
-    return extended;
+  private static long toTagAddress(long wordAddress, int ordinal) {
+    return wordAddress + (ordinal & (TAGS_PER_WORD - 1L)) * Character.BYTES;
   }
 
   private static char computeTag(int accountRow) {

@@ -4,7 +4,6 @@ import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowCursor;
-import dev.orderpipe.stages.table.TableSet;
 
 /**
  * The layout of an order's row, whose key is the secret hash of its account and ID, and a cursor.
@@ -70,11 +69,12 @@ class OrderRows extends RowCursor {
   static final int AFFECTS_OTHER_SUMS =
       (FIELD_MASK << LIFETIME_SHIFT) | CLAIMS_POSITION | IS_REPLACE_PENDING;
 
-  private final OrderOwners owners = new OrderOwners();
+  private final OrderOwners owners;
 
   /** {@code table} has been loaded. */
-  OrderRows(LongTable table) {
+  OrderRows(LongTable table, OrderOwners owners) {
     super(table);
+    this.owners = owners;
     for (int ordinal = 0; ordinal < table.getRowCount(); ordinal++) {
       moveToOrdinal(ordinal);
       owners.setOwner(ordinal, getAccountRow());
@@ -114,10 +114,6 @@ class OrderRows extends RowCursor {
       ordinal = owners.findPreviousCandidate(accountRow, start, ordinal);
     } while (ordinal != ABSENT && !(moveToOrdinal(ordinal) && getAccountRow() == accountRow));
     return ordinal;
-  }
-
-  final void replenishSpareMemory(TableSet tables) {
-    owners.replenishChunks(tables, table.getRowCount());
   }
 
   /** See {@link LongTable#dropLastRow}. */
@@ -229,18 +225,17 @@ class OrderRows extends RowCursor {
    */
   final boolean tryMoveToPlainRow(PlannedRequest cancel) {
     moveTo(cancel.orderRow);
-    long[] row = slab;
-    int start = offset;
+    long row = address;
     int sideCode = cancel.getSideCode() == 0 ? getSideCode() : cancel.getSideCode();
-    long symbol = row[start + SYMBOL];
+    long symbol = getValue(row, SYMBOL);
     long differences =
-        (row[start + KEY_HIGH] ^ toRowKey(cancel.getKeyHigh()))
-            | (row[start + SECOND_KEY] ^ toSecondKey(cancel.accountRow, cancel.getKeyLow()))
-            | (row[start + ATTRIBUTES]
+        (getValue(row, KEY_HIGH) ^ toRowKey(cancel.getKeyHigh()))
+            | (getValue(row, SECOND_KEY) ^ toSecondKey(cancel.accountRow, cancel.getKeyLow()))
+            | (getValue(row, ATTRIBUTES)
                 ^ encodeAttributes(cancel.getEpochDay(), sideCode, OrderExpiry.DAY))
-            | row[start + FILLED_QUANTITY];
+            | getValue(row, FILLED_QUANTITY);
     return differences == 0
-        && (symbol | row[start + UNIT_VALUE] | row[start + OPEN_QUANTITY]) >= 0
+        && (symbol | getValue(row, UNIT_VALUE) | getValue(row, OPEN_QUANTITY)) >= 0
         && (cancel.getSymbolLength() == 0
             || (cancel.getSymbolLength() <= Long.BYTES && cancel.getSymbolWord(0) == symbol));
   }
@@ -267,15 +262,14 @@ class OrderRows extends RowCursor {
 
   /** Must follow {@link #insertRow} unless the limit is the unit value, and there is no client. */
   protected final void setDetails(long limitPrice, long clientHash) {
-    long[] row = slab;
-    int start = offset;
+    long row = address;
     recordChange(
-        weighValue(ATTRIBUTES, ~row[start + ATTRIBUTES] & HAS_DETAILS)
-            + weighValue(LIMIT_PRICE, limitPrice - row[start + LIMIT_PRICE])
-            + weighValue(CLIENT_HASH, clientHash - row[start + CLIENT_HASH]));
-    row[start + ATTRIBUTES] |= HAS_DETAILS;
-    row[start + LIMIT_PRICE] = limitPrice;
-    row[start + CLIENT_HASH] = clientHash;
+        weighValue(ATTRIBUTES, ~getValue(row, ATTRIBUTES) & HAS_DETAILS)
+            + weighValue(LIMIT_PRICE, limitPrice - getValue(row, LIMIT_PRICE))
+            + weighValue(CLIENT_HASH, clientHash - getValue(row, CLIENT_HASH)));
+    putValue(row, ATTRIBUTES, getValue(row, ATTRIBUTES) | HAS_DETAILS);
+    putValue(row, LIMIT_PRICE, limitPrice);
+    putValue(row, CLIENT_HASH, clientHash);
   }
 
   /** Adds and selects a row. {@code hash} is that of {@code rowKey}. */
@@ -298,15 +292,14 @@ class OrderRows extends RowCursor {
             + weighValue(SYMBOL, symbol)
             + weighValue(UNIT_VALUE, unitValue)
             + weighValue(OPEN_QUANTITY, quantity));
-    long[] row = slab;
-    int start = offset;
-    row[start + KEY_HIGH] = rowKey;
-    row[start + SECOND_KEY] = secondKey;
-    row[start + ATTRIBUTES] = attributes;
-    row[start + SEQUENCE] = sequence;
-    row[start + SYMBOL] = symbol;
-    row[start + UNIT_VALUE] = unitValue;
-    row[start + OPEN_QUANTITY] = quantity;
+    long row = address;
+    putValue(row, KEY_HIGH, rowKey);
+    putValue(row, SECOND_KEY, secondKey);
+    putValue(row, ATTRIBUTES, attributes);
+    putValue(row, SEQUENCE, sequence);
+    putValue(row, SYMBOL, symbol);
+    putValue(row, UNIT_VALUE, unitValue);
+    putValue(row, OPEN_QUANTITY, quantity);
     owners.setOwner(table.getOrdinal(getRow()), (int) (secondKey >>> Integer.SIZE));
   }
 
@@ -315,22 +308,21 @@ class OrderRows extends RowCursor {
     if (hasFlag(HAS_DETAILS)) {
       setDetails(0, 0);
     }
-    long[] row = slab;
-    int start = offset;
+    long row = address;
     long weightedSum =
-        weighValue(KEY_HIGH, row[start + KEY_HIGH])
-            + weighValue(SECOND_KEY, row[start + SECOND_KEY])
-            + weighValue(ATTRIBUTES, row[start + ATTRIBUTES])
-            + weighValue(SEQUENCE, row[start + SEQUENCE])
-            + weighValue(SYMBOL, row[start + SYMBOL])
-            + weighValue(UNIT_VALUE, row[start + UNIT_VALUE])
-            + weighValue(OPEN_QUANTITY, row[start + OPEN_QUANTITY]);
+        weighValue(KEY_HIGH, getValue(row, KEY_HIGH))
+            + weighValue(SECOND_KEY, getValue(row, SECOND_KEY))
+            + weighValue(ATTRIBUTES, getValue(row, ATTRIBUTES))
+            + weighValue(SEQUENCE, getValue(row, SEQUENCE))
+            + weighValue(SYMBOL, getValue(row, SYMBOL))
+            + weighValue(UNIT_VALUE, getValue(row, UNIT_VALUE))
+            + weighValue(OPEN_QUANTITY, getValue(row, OPEN_QUANTITY));
     releaseRow(hash, weightedSum);
-    row[start + KEY_HIGH] = 0;
-    row[start + ATTRIBUTES] = 0;
-    row[start + SEQUENCE] = 0;
-    row[start + SYMBOL] = 0;
-    row[start + UNIT_VALUE] = 0;
-    row[start + OPEN_QUANTITY] = 0;
+    putValue(row, KEY_HIGH, 0);
+    putValue(row, ATTRIBUTES, 0);
+    putValue(row, SEQUENCE, 0);
+    putValue(row, SYMBOL, 0);
+    putValue(row, UNIT_VALUE, 0);
+    putValue(row, OPEN_QUANTITY, 0);
   }
 }

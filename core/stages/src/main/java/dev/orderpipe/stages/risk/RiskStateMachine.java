@@ -15,6 +15,7 @@ import dev.orderpipe.stages.table.TableSet;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
+import java.lang.ref.Reference;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -22,8 +23,8 @@ import java.util.function.LongSupplier;
 /** The risk stage: decides new requests and operator commands, and answers queries. */
 public final class RiskStateMachine implements StateMachine {
   /**
-   * The heap to provide per open order, with its share of stale rows and of the smaller tables. An
-   * account with its controls and its share of the positions takes at most twice that.
+   * The memory to provide per open order, with its share of stale rows and of the smaller tables.
+   * An account with its controls and its share of the positions takes at most twice that.
    */
   public static final int MAX_BYTES_PER_OPEN_ORDER = RiskTables.computeMaxBytesPerOpenOrder();
 
@@ -101,7 +102,11 @@ public final class RiskStateMachine implements StateMachine {
 
   /** Visits, in no particular order, each account that was opened or changed. */
   public void forEachAccount(AccountVisitor visitor) {
-    state.forEachAccount(visitor);
+    try {
+      state.forEachAccount(visitor);
+    } finally {
+      Reference.reachabilityFence(tableSet);
+    }
   }
 
   /**
@@ -110,7 +115,16 @@ public final class RiskStateMachine implements StateMachine {
    * @throws IllegalStateException if one differs
    */
   public void checkInvariants() {
-    RiskInvariants.checkState(state);
+    try {
+      RiskInvariants.checkState(state);
+    } finally {
+      Reference.reachabilityFence(tableSet);
+    }
+  }
+
+  /** Returns the bytes of the tables, which are off the heap. */
+  public long computeResidentBytes() {
+    return tableSet.computeResidentBytes();
   }
 
   /** For a test that compares both paths. */
@@ -293,7 +307,6 @@ public final class RiskStateMachine implements StateMachine {
     if (recordsSinceSpareCheck >= SPARE_CHECK_INTERVAL) {
       recordsSinceSpareCheck = 0;
       tableSet.replenishSpareMemory();
-      state.orders.replenishSpareMemory(tableSet);
     }
     return 0;
   }

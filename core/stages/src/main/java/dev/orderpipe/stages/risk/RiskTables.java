@@ -24,7 +24,8 @@ record RiskTables(
     LongTable groups,
     LongTable duplicates,
     LongTable shortFills,
-    LongTable formerNames) {
+    LongTable formerNames,
+    OrderOwners orderOwners) {
 
   static RiskTables create(TableSet tables) {
     return new RiskTables(
@@ -40,7 +41,8 @@ record RiskTables(
         tables.createTable(1, Groups.COLUMN_COUNT),
         tables.createTable(DuplicateWindows.KEY_COLUMN_COUNT, DuplicateWindows.COLUMN_COUNT),
         tables.createTable(1, ShortFills.COLUMN_COUNT),
-        tables.createTable(1, FormerNames.COLUMN_COUNT));
+        tables.createTable(1, FormerNames.COLUMN_COUNT),
+        new OrderOwners(tables.createLongArray()));
   }
 
   /** See {@link RiskStateMachine#MAX_BYTES_PER_OPEN_ORDER}. */

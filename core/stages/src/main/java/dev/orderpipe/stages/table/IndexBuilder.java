@@ -22,7 +22,10 @@ final class IndexBuilder {
   private final LongTable table;
   private final KeyIndex index;
   private final TableSummary summary;
-  private final SegmentValues segmentHashes;
+  private final BlockHashes blockHashes;
+
+  /** By thread: the argument of {@link BlockHashes#addToSum}. */
+  private final long[] hashDifferences = new long[THREAD_COUNT];
 
   /** By thread and bucket. */
   private final int[][] appendedCounts;
@@ -30,31 +33,25 @@ final class IndexBuilder {
   /** By thread: the entries of buckets that many equal values of column 0 have filled. */
   private final LongStream.Builder[] excessEntries = {LongStream.builder(), LongStream.builder()};
 
-  IndexBuilder(LongTable table, TableSummary summary, SegmentValues segmentHashes) {
+  IndexBuilder(LongTable table, TableSummary summary, BlockHashes blockHashes) {
     this.table = table;
     this.summary = summary;
-    this.segmentHashes = segmentHashes;
+    this.blockHashes = blockHashes;
     index = table.getIndex();
     index.reset(summary.size());
     appendedCounts = new int[THREAD_COUNT][index.getBucketCount()];
   }
 
-  /** Fills the index and {@code segmentHashes}, and returns the sum of those. Blocking. */
-  long build(Environment environment) throws IOException {
-    segmentHashes.setValue(summary.getSegmentCount(), 0); // The threads must not grow it.
+  /** Fills the index and the hashes. Blocking. */
+  void build(Environment environment) throws IOException {
     runOnBothThreads(environment, this::appendEntries);
     runOnBothThreads(environment, this::arrangeBuckets);
-    index.splitOverfullBuckets();
     for (LongStream.Builder entries : excessEntries) {
       entries
           .build()
           .forEach(entry -> index.addRow(KeyIndex.getHash(entry), KeyIndex.getRow(entry)));
     }
-    long hash = 0;
-    for (int segment = 0; segment < summary.getSegmentCount(); segment++) {
-      hash += segmentHashes.getValue(segment);
-    }
-    return hash;
+    blockHashes.addToSum(LongStream.of(hashDifferences).sum());
   }
 
   private void runOnBothThreads(Environment environment, IntConsumer pass) throws IOException {
@@ -67,30 +64,31 @@ final class IndexBuilder {
   }
 
   private void appendEntries(int thread) {
+    long hashDifference = 0;
     for (int segment = 0; segment < summary.getSegmentCount(); segment++) {
       if (segment / SEGMENTS_PER_TURN % THREAD_COUNT == thread) {
-        appendSegment(thread, segment);
+        int firstRow = segment * Rows.SEGMENT_ROWS;
+        int endRow = firstRow + summary.countRows(segment);
+        hashDifference += blockHashes.hashLoadedRows(firstRow, endRow);
+        appendRows(thread, firstRow, endRow);
       }
     }
+    hashDifferences[thread] = hashDifference;
   }
 
-  private void appendSegment(int thread, int segment) {
-    int firstRow = table.getRowAt(segment * Rows.SEGMENT_ROWS);
-    int rowCount = summary.countRows(segment);
-    long[] slab = table.getSlab(firstRow);
-    segmentHashes.setValue(
-        segment, table.hashRows(firstRow, rowCount, slab, table.getOffset(firstRow)));
+  private void appendRows(int thread, int firstRow, int endRow) {
     int[] counts = appendedCounts[thread];
-    for (int row = firstRow; row < firstRow + rowCount; row++) {
-      long key = slab[table.getOffset(row)];
+    for (int row = firstRow; row < endRow; row++) {
+      long key = table.getValue(row, 0);
       if (key == 0) {
         continue;
       }
       int hash = index.hashKey(key);
-      int bucket = index.findBucketOrdinal(hash);
+      long bucket = index.getBucket(hash);
+      int ordinal = KeyIndex.getBucketOrdinal(bucket);
       long entry = KeyIndex.createEntry(hash, row);
-      if (counts[bucket] < MAX_APPENDED_ENTRIES) {
-        index.stageEntry(hash, thread * MAX_APPENDED_ENTRIES + counts[bucket]++, entry);
+      if (counts[ordinal] < MAX_APPENDED_ENTRIES) {
+        KeyIndex.stageEntry(bucket, thread * MAX_APPENDED_ENTRIES + counts[ordinal]++, entry);
       } else {
         excessEntries[thread].add(entry);
       }

@@ -1,7 +1,7 @@
 package dev.orderpipe.stages.table;
 
 import dev.orderpipe.io.Invariants;
-import java.util.Arrays;
+import dev.orderpipe.storage.block.RawMemory;
 
 /**
  * Finds a key's row by extendible hashing: a directory maps the high bits of the hash of column 0
@@ -15,51 +15,69 @@ import java.util.Arrays;
  * <p>It is not replicated state. Each process has its own seed, so no client can choose keys that
  * collide, and the replicas split their buckets at different requests.
  */
-final class KeyIndex extends Slabs {
-  /** On average the buckets are at least half as full as one that splits. */
-  static final int MAX_BYTES_PER_KEY = 32;
+final class KeyIndex {
+  /** The buckets of a large index have 22 to 24 bytes per key; see {@link #hashKey}. */
+  static final int MAX_BYTES_PER_KEY = 24;
 
   private static final int ENTRY_BITS = 13;
   static final int BUCKET_CAPACITY = 1 << ENTRY_BITS;
   private static final int ENTRY_MASK = (1 << ENTRY_BITS) - 1;
   private static final int MAX_BUCKET_SIZE = BUCKET_CAPACITY / 2;
-  private static final int LARGE_SLAB_BUCKETS = 64;
+
+  /** The hash has no further bits that {@link #hashKey} skews. */
+  private static final int MAX_DEPTH = Integer.SIZE - ENTRY_BITS;
+
+  /** A bucket's address is a multiple of its size, and so fits 32 bits. */
+  private static final int BUCKET_ADDRESS_SHIFT = ENTRY_BITS + 3;
 
   private static final int GROUP_WORDS = 8;
-  private static final int GROUP_MASK = ENTRY_MASK & -GROUP_WORDS;
-  private static final int GROUP_BITS = Integer.bitCount(GROUP_MASK);
+  private static final int GROUP_BYTES = GROUP_WORDS * Long.BYTES;
+  private static final int BUCKET_GROUPS = BUCKET_CAPACITY / GROUP_WORDS;
+  private static final int GROUP_BITS = Integer.numberOfTrailingZeros(BUCKET_GROUPS);
   private static final long LOWEST_TAG_BITS = 0x0001_0101_0101_0101L;
   private static final long OCCUPIED_BITS = LOWEST_TAG_BITS << (Byte.SIZE - 1);
   private static final int OVERFLOW_SHIFT = Long.SIZE - Byte.SIZE;
-
-  /**
-   * Aligns the groups of a large slab with the cache lines, after the array's header of 16 bytes.
-   */
-  private static final int PADDING_WORDS = 6;
-
-  /** Few groups have more entries. */
-  private static final int PREFETCH_DISTANCE = 4;
 
   private static final long ONE_THIRD = (1L << 31) / 3;
 
   private final Rows rows;
   private final long seed;
 
-  /** By prefix of the hash: a bucket's ordinal above its location. */
-  private long[] directory = {};
+  private final Slabs groups;
+
+  /** By prefix of the hash: a bucket's ordinal above its shifted address. */
+  private final Slabs directory;
+
+  /** By a bucket's ordinal: its size and its depth, in an int each. */
+  private final Slabs bucketHeaders;
+
+  // Those of the two slabs, so that a search loads no reference.
+  private final long directorySlabs;
+  private final long bucketHeaderSlabs;
 
   private int directoryDepth;
   private int bucketCount;
 
-  // By the bucket's ordinal.
-  private int[] bucketSizes = {};
-  private byte[] bucketDepths = {};
-
-  KeyIndex(Rows rows, long seed) {
-    super(1, LARGE_SLAB_BUCKETS, count -> (count << ENTRY_BITS) + PADDING_WORDS);
+  KeyIndex(TableMemory memory, Rows rows, long seed) {
     this.rows = rows;
     this.seed = seed;
+    groups = new Slabs(memory, GROUP_BYTES);
+    directory = new Slabs(memory, Long.BYTES);
+    bucketHeaders = new Slabs(memory, Long.BYTES);
+    directorySlabs = directory.directory;
+    bucketHeaderSlabs = bucketHeaders.directory;
     reset(0);
+  }
+
+  void addSlabsTo(SlabPopulator populator) {
+    populator.addSlabs(groups, () -> (bucketCount + 1) * BUCKET_GROUPS);
+    populator.addSlabs(directory, () -> 2 << directoryDepth);
+    populator.addSlabs(bucketHeaders);
+  }
+
+  /** Thread-safe and blocking. Takes the page faults of a {@link #reset}. */
+  void populateGroups(int expectedSize) {
+    groups.populateUnits((int) ((long) expectedSize * MAX_BYTES_PER_KEY / GROUP_BYTES));
   }
 
   /**
@@ -72,29 +90,30 @@ final class KeyIndex extends Slabs {
     return (skewFraction(product >>> 33) & ~ENTRY_MASK) | ((int) (product >>> 20) & ENTRY_MASK);
   }
 
-  /** Removes all keys, and creates enough buckets that few split below {@code expectedSize}. */
+  /** Removes all keys, and creates the buckets that {@code expectedSize} keys would have split. */
   void reset(int expectedSize) {
     for (int ordinal = 0; ordinal < bucketCount; ordinal++) {
-      int location = getLocation(ordinal);
-      int base = getBase(location);
-      Arrays.fill(getSlab(location), base, base + ENTRY_MASK + 1, 0);
+      if (RawMemory.getInt(getSizeAddress(ordinal)) > 0) {
+        RawMemory.clearLongs(getBucketAddress(ordinal), BUCKET_CAPACITY);
+      }
     }
     bucketCount = 0;
-    directoryDepth = Integer.SIZE - Integer.numberOfLeadingZeros(expectedSize / MAX_BUCKET_SIZE);
-    directory = new long[1 << directoryDepth];
-    Arrays.setAll(directory, _ -> addBucket(directoryDepth));
+    directoryDepth = 0;
+    while (isSplitExpected(0, directoryDepth, expectedSize)) {
+      directoryDepth++;
+    }
+    directory.requireUnit((1 << directoryDepth) - 1);
+    addExpectedBuckets(0, 0, expectedSize);
   }
 
   /** {@code hash} is that of {@code key}. */
   int findRow(int hash, long key, long secondKey, long thirdKey) {
-    int location = (int) getBucket(hash);
-    long[] slab = getSlab(location);
-    int base = getBase(location);
+    long base = toBase(getBucket(hash));
     for (int group = hash; ; group++) {
-      int offset = base + toGroupOffset(group);
-      long header = slab[offset];
+      long address = base + toGroupOffset(group);
+      long header = RawMemory.getLong(address);
       for (long matches = matchTag(header, hash); matches != 0; matches &= matches - 1) {
-        long entry = slab[offset + 1 + getFirstIndex(matches)];
+        long entry = RawMemory.getLong(toEntryAddress(address, getFirstIndex(matches)));
         if (getHash(entry) == hash && rows.hasKey(getRow(entry), key, secondKey, thirdKey)) {
           return getRow(entry);
         }
@@ -105,37 +124,28 @@ final class KeyIndex extends Slabs {
     }
   }
 
-  /** Stores each key's hash, and the slab index above the offset of the first group to search. */
-  void locateKeys(long[] keys, int count, int[] hashes, long[] entryLocations) {
-    long[] buckets = directory;
-    int depth = directoryDepth;
+  /** Stores each key's hash, and the address of the first group to search. */
+  void locateKeys(long[] keys, int count, int[] hashes, long[] groupAddresses) {
     for (int i = 0; i < count; i++) {
       int hash = hashKey(keys[i]);
-      int location = (int) buckets[getPrefix(hash, depth)];
       hashes[i] = hash;
-      entryLocations[i] =
-          ((long) (location >>> UNIT_INDEX_BITS) << Integer.SIZE)
-              | (getBase(location) + toGroupOffset(hash));
+      groupAddresses[i] = toBase(getBucket(hash)) + toGroupOffset(hash);
     }
   }
 
   /** Like {@link Rows#loadRows}, for the results of {@link #locateKeys}. */
-  long loadEntries(long[] entryLocations, int count) {
-    long[][] slabs = getAllSlabs();
+  static long loadEntries(long[] groupAddresses, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      long[] slab = slabs[(int) (entryLocations[i] >>> Integer.SIZE)];
-      int offset = (int) entryLocations[i];
-      sum += slab[offset] + slab[offset + PREFETCH_DISTANCE];
+      sum += RawMemory.getLong(groupAddresses[i]);
     }
     return sum;
   }
 
   /** Returns a row with the hash, or ABSENT. It examines one entry, without a branch. */
-  static int findCandidateRow(long[][] slabs, int hash, long entryLocation) {
-    long[] slab = slabs[(int) (entryLocation >>> Integer.SIZE)];
-    int offset = (int) entryLocation;
-    long entry = slab[offset + 1 + getFirstIndex(matchTag(slab[offset], hash))];
+  static int findCandidateRow(int hash, long groupAddress) {
+    int index = getFirstIndex(matchTag(RawMemory.getLong(groupAddress), hash));
+    long entry = RawMemory.getLong(toEntryAddress(groupAddress, index));
     int difference = getHash(entry) ^ hash;
     return getRow(entry) | ((difference | -difference) >> (Integer.SIZE - 1));
   }
@@ -143,7 +153,7 @@ final class KeyIndex extends Slabs {
   /** Adds {@code row}, whose key has {@code hash} and is not in the index. */
   void addRow(int hash, int row) {
     long bucket = getBucket(hash);
-    while (bucketSizes[getBucketOrdinal(bucket)] >= MAX_BUCKET_SIZE) {
+    while (RawMemory.getInt(getSizeAddress(getBucketOrdinal(bucket))) >= MAX_BUCKET_SIZE) {
       splitBucket(hash);
       bucket = getBucket(hash);
     }
@@ -154,44 +164,35 @@ final class KeyIndex extends Slabs {
     return bucketCount;
   }
 
-  int findBucketOrdinal(int hash) {
-    return getBucketOrdinal(getBucket(hash));
+  /** Returns the value of {@link #directory}. */
+  long getBucket(int hash) {
+    return RawMemory.getLong(getDirectoryAddress(getPrefix(hash, directoryDepth)));
   }
 
   /** For an {@link IndexBuilder}: stores {@code entry} at any index of the empty bucket. */
-  void stageEntry(int hash, int indexInBucket, long entry) {
-    int location = (int) getBucket(hash);
-    getSlab(location)[getBase(location) + indexInBucket] = entry;
+  static void stageEntry(long bucket, int indexInBucket, long entry) {
+    RawMemory.putLong(toBase(bucket) + (long) indexInBucket * Long.BYTES, entry);
   }
 
   /**
    * Makes the staged entries, whose indexes fit {@code scratch}, searchable. Threads may arrange
-   * different buckets at once. {@link #splitOverfullBuckets} must follow.
+   * different buckets at once. An overfull bucket splits at its next insertion.
    */
   void arrangeStagedEntries(int ordinal, long[] scratch) {
-    int location = getLocation(ordinal);
-    long[] slab = getSlab(location);
-    int base = getBase(location);
-    System.arraycopy(slab, base, scratch, 0, scratch.length);
-    Arrays.fill(slab, base, base + scratch.length, 0);
+    long base = getBucketAddress(ordinal);
     int size = 0;
-    for (long entry : scratch) {
+    for (int i = 0; i < scratch.length; i++) {
+      long address = base + (long) i * Long.BYTES;
+      long entry = RawMemory.getLong(address);
       if (entry != 0) {
-        insertEntry(slab, base, entry);
-        size++;
+        scratch[size++] = entry;
+        RawMemory.putLong(address, 0);
       }
     }
-    bucketSizes[ordinal] = size;
-  }
-
-  void splitOverfullBuckets() {
-    int depth = directoryDepth;
-    for (long prefix = 0; prefix < 1L << depth; prefix++) {
-      int hash = (int) (prefix << (Integer.SIZE - depth));
-      if (bucketSizes[findBucketOrdinal(hash)] > MAX_BUCKET_SIZE) {
-        splitBucket(hash);
-      }
+    for (int i = 0; i < size; i++) {
+      insertEntry(base, scratch[i]);
     }
+    RawMemory.putInt(getSizeAddress(ordinal), size);
   }
 
   void removeRow(int hash, int row) {
@@ -199,45 +200,49 @@ final class KeyIndex extends Slabs {
   }
 
   private void addEntry(long bucket, long entry) {
-    insertEntry(getSlab((int) bucket), getBase((int) bucket), entry);
-    bucketSizes[getBucketOrdinal(bucket)]++;
+    insertEntry(toBase(bucket), entry);
+    addToSize(bucket, 1);
   }
 
-  private static void insertEntry(long[] slab, int base, long entry) {
+  private static void insertEntry(long base, long entry) {
     int hash = getHash(entry);
     for (int group = hash; ; group++) {
-      int offset = base + toGroupOffset(group);
-      long header = slab[offset];
+      long address = base + toGroupOffset(group);
+      long header = RawMemory.getLong(address);
       long vacancies = ~header & OCCUPIED_BITS;
       if (vacancies != 0) {
         int index = getFirstIndex(vacancies);
-        slab[offset] = header | (getTag(hash) << (index * Byte.SIZE));
-        slab[offset + 1 + index] = entry;
+        RawMemory.putLong(address, header | (getTag(hash) << (index * Byte.SIZE)));
+        RawMemory.putLong(toEntryAddress(address, index), entry);
         return;
       }
-      slab[offset] = addToOverflowCount(header, 1);
+      RawMemory.putLong(address, addToOverflowCount(header, 1));
     }
   }
 
   private void removeEntry(long bucket, long entry) {
-    long[] slab = getSlab((int) bucket);
-    int base = getBase((int) bucket);
+    long base = toBase(bucket);
     int hash = getHash(entry);
-    bucketSizes[getBucketOrdinal(bucket)]--;
+    addToSize(bucket, -1);
     for (int group = hash; ; group++) {
-      int offset = base + toGroupOffset(group);
-      long header = slab[offset];
+      long address = base + toGroupOffset(group);
+      long header = RawMemory.getLong(address);
       for (long matches = matchTag(header, hash); matches != 0; matches &= matches - 1) {
         int index = getFirstIndex(matches);
-        if (slab[offset + 1 + index] == entry) {
-          slab[offset] = header & ~(0xffL << (index * Byte.SIZE));
-          slab[offset + 1 + index] = 0;
+        if (RawMemory.getLong(toEntryAddress(address, index)) == entry) {
+          RawMemory.putLong(address, header & ~(0xffL << (index * Byte.SIZE)));
+          RawMemory.putLong(toEntryAddress(address, index), 0);
           return;
         }
       }
       Invariants.check(header >>> OVERFLOW_SHIFT != 0, "a removed row is in the index");
-      slab[offset] = addToOverflowCount(header, -1);
+      RawMemory.putLong(address, addToOverflowCount(header, -1));
     }
+  }
+
+  private void addToSize(long bucket, int difference) {
+    long address = getSizeAddress(getBucketOrdinal(bucket));
+    RawMemory.putInt(address, RawMemory.getInt(address) + difference);
   }
 
   /** A count that has reached its maximum stays there. */
@@ -265,32 +270,35 @@ final class KeyIndex extends Slabs {
     return ((hash >>> GROUP_BITS) & 0x7fL) | 0x80L;
   }
 
-  private static int toGroupOffset(int group) {
-    return (group * GROUP_WORDS) & GROUP_MASK;
+  private static long toGroupOffset(int group) {
+    return (group & (BUCKET_GROUPS - 1L)) * GROUP_BYTES;
+  }
+
+  private static long toEntryAddress(long groupAddress, int index) {
+    return groupAddress + (index + 1L) * Long.BYTES;
   }
 
   /** Moves the upper half of the prefixes of the bucket that holds {@code hash} to a new one. */
   private void splitBucket(int hash) {
     long bucket = getBucket(hash);
-    int depth = ++bucketDepths[getBucketOrdinal(bucket)];
+    long depthAddress = getSizeAddress(getBucketOrdinal(bucket)) + Integer.BYTES;
+    int depth = RawMemory.getInt(depthAddress) + 1;
+    Invariants.check(depth < Integer.SIZE, "the keys of a full bucket have different hashes");
+    RawMemory.putInt(depthAddress, depth);
     if (depth > directoryDepth) {
       doubleDirectory();
     }
-    int upperPrefix = getPrefix(hash, depth) | 1;
-    int spanBits = directoryDepth - depth;
-    long upperBucket = addBucket(depth);
-    Arrays.fill(directory, upperPrefix << spanBits, (upperPrefix + 1) << spanBits, upperBucket);
-    long[] slab = getSlab((int) bucket);
-    int base = getBase((int) bucket);
-    for (int offset = base; offset < base + BUCKET_CAPACITY; offset += GROUP_WORDS) {
+    long upperBucket = addBucket(getPrefix(hash, depth) | 1, depth);
+    for (int group = 0; group < BUCKET_GROUPS; group++) {
+      long address = toBase(bucket) + toGroupOffset(group);
       // Branches on each entry would be mispredicted.
       long marks = 0;
       for (int index = 0; index < GROUP_WORDS - 1; index++) {
-        marks |=
-            (getPrefix(getHash(slab[offset + 1 + index]), depth) & 1L) << (index * Byte.SIZE + 7);
+        int entryHash = getHash(RawMemory.getLong(toEntryAddress(address, index)));
+        marks |= (getPrefix(entryHash, depth) & 1L) << (index * Byte.SIZE + 7);
       }
       for (; marks != 0; marks &= marks - 1) {
-        long entry = slab[offset + 1 + getFirstIndex(marks)];
+        long entry = RawMemory.getLong(toEntryAddress(address, getFirstIndex(marks)));
         removeEntry(bucket, entry);
         addEntry(upperBucket, entry);
       }
@@ -298,27 +306,56 @@ final class KeyIndex extends Slabs {
   }
 
   private void doubleDirectory() {
-    long[] previous = directory;
-    directory = new long[1 << ++directoryDepth];
-    for (int i = 0; i < directory.length; i++) {
-      directory[i] = previous[i / 2];
+    int lastPrefix = (1 << ++directoryDepth) - 1;
+    directory.requireUnit(lastPrefix);
+    for (int prefix = lastPrefix; prefix > 0; prefix--) {
+      RawMemory.putLong(
+          getDirectoryAddress(prefix), RawMemory.getLong(getDirectoryAddress(prefix >> 1)));
     }
   }
 
-  /** Returns the directory's value for an empty bucket. */
-  private long addBucket(int depth) {
+  private void addExpectedBuckets(int prefix, int depth, int expectedSize) {
+    if (depth < directoryDepth && isSplitExpected(prefix, depth, expectedSize)) {
+      addExpectedBuckets(2 * prefix, depth + 1, expectedSize);
+      addExpectedBuckets(2 * prefix + 1, depth + 1, expectedSize);
+    } else {
+      addBucket(prefix, depth);
+    }
+  }
+
+  /** The inverse of {@link #skewFraction} gives the share of the keys that have the prefix. */
+  private static boolean isSplitExpected(int prefix, int depth, int expectedSize) {
+    double width = 3.0 / (1 << depth);
+    double share = Math.sqrt(1 + (prefix + 1) * width) - Math.sqrt(1 + prefix * width);
+    return depth < MAX_DEPTH && share * expectedSize > MAX_BUCKET_SIZE;
+  }
+
+  /** Assigns an empty bucket to the hashes with {@code prefix}, and returns it. */
+  private long addBucket(int prefix, int depth) {
     int ordinal = bucketCount++;
-    if (ordinal == bucketSizes.length) {
-      bucketSizes = Arrays.copyOf(bucketSizes, 2 * bucketCount);
-      bucketDepths = Arrays.copyOf(bucketDepths, 2 * bucketCount);
+    groups.requireUnit(bucketCount * BUCKET_GROUPS - 1);
+    long header = bucketHeaders.requireUnit(ordinal);
+    RawMemory.putInt(header, 0);
+    RawMemory.putInt(header + Integer.BYTES, depth);
+    long bucket =
+        ((long) ordinal << Integer.SIZE) | (getBucketAddress(ordinal) >>> BUCKET_ADDRESS_SHIFT);
+    int spanBits = directoryDepth - depth;
+    for (int i = prefix << spanBits; i < (prefix + 1) << spanBits; i++) {
+      RawMemory.putLong(getDirectoryAddress(i), bucket);
     }
-    bucketSizes[ordinal] = 0;
-    bucketDepths[ordinal] = (byte) depth;
-    return ((long) ordinal << Integer.SIZE) | requireUnit(ordinal);
+    return bucket;
   }
 
-  private long getBucket(int hash) {
-    return directory[getPrefix(hash, directoryDepth)];
+  private long getDirectoryAddress(int prefix) {
+    return Slabs.getUnitAddress(directorySlabs, Long.BYTES, prefix);
+  }
+
+  private long getSizeAddress(int ordinal) {
+    return Slabs.getUnitAddress(bucketHeaderSlabs, Long.BYTES, ordinal);
+  }
+
+  private long getBucketAddress(int ordinal) {
+    return groups.getUnitAddress(ordinal * BUCKET_GROUPS);
   }
 
   /** Maps a fraction of 31 bits to one of 32 bits. */
@@ -330,13 +367,13 @@ final class KeyIndex extends Slabs {
     return (int) ((Integer.toUnsignedLong(hash) << depth) >>> Integer.SIZE);
   }
 
-  private static int getBucketOrdinal(long bucket) {
+  static int getBucketOrdinal(long bucket) {
     return (int) (bucket >>> Integer.SIZE);
   }
 
-  /** Returns the offset of a bucket's first group in its slab. */
-  private static int getBase(int location) {
-    return (Slabs.getUnitIndex(location) << ENTRY_BITS) + PADDING_WORDS;
+  /** Returns the address of a bucket's first group. */
+  private static long toBase(long bucket) {
+    return (bucket & 0xffff_ffffL) << BUCKET_ADDRESS_SHIFT;
   }
 
   static long createEntry(int hash, int row) {

@@ -1,18 +1,17 @@
 package dev.orderpipe.stages.table;
 
 import dev.orderpipe.io.Invariants;
-import java.util.Arrays;
-import java.util.List;
+import dev.orderpipe.storage.block.RawMemory;
 
 /**
  * Rows of longs with a unique key, a content hash and copy-on-write snapshots. The key is the first
  * one, two or three columns. Column 0 is never 0, and should differ between nearly all keys,
  * because only it is hashed. A {@link RowCursor} reads and changes a row.
  *
- * <p>A snapshot preserves the rows' locations, so the {@code int} that identifies a row is equal on
- * all replicas. Only {@link #dropLastRow} moves a row; a table that never calls it may be referred
- * to by row. A new key takes the row that was vacated last, which is still in the processor cache.
- * A vacant row has 0 in every column except {@link #LINKS}.
+ * <p>A snapshot preserves the rows' order, so the index that identifies a row is equal on all
+ * replicas. Only {@link #dropLastRow} moves a row; a table that never calls it may be referred to
+ * by row. A new key takes the row that was vacated last, which is still in the processor cache. A
+ * vacant row has 0 in every column except {@link #LINKS}.
  */
 public final class LongTable extends Rows {
   public static final int ABSENT = -1;
@@ -26,15 +25,19 @@ public final class LongTable extends Rows {
   private static final long LINKS_WEIGHT = RowHasher.computeColumnWeight(LINKS);
   private static final long NEXT_MASK = 0xffff_ffffL;
 
-  /** A row's share of the masks, the directory and the writer's values per segment. */
-  private static final int OVERHEAD_BYTES_PER_ROW = 1;
+  /** A row's share of the masks, the index's directory and the {@link BlockHashes}. */
+  private static final int OVERHEAD_BYTES_PER_ROW = 3;
 
-  /** The undo log is allocated in advance for half of the rows, up to this number. */
+  /** So many rows are part of a replica's fixed memory, whatever its limits are. */
+  private static final int UNCOUNTED_ROWS = 2048;
+
+  /** The undo log is populated in advance for half of the rows, up to this number. */
   private static final int MAX_PREALLOCATED_UNDO_ENTRIES = 1 << 20;
 
   private final int tableId;
   private final int columnCount;
   private final SharedTableState shared;
+  private final long sharedAddress;
   private final TableCapture capture;
   private final KeyIndex index;
   private final long[] movedColumns;
@@ -44,7 +47,7 @@ public final class LongTable extends Rows {
 
   LongTable(
       int tableId, int keyColumnCount, int columnCount, SharedTableState shared, long indexSeed) {
-    super(keyColumnCount, columnCount);
+    super(shared.memory, keyColumnCount, columnCount);
     Invariants.check(
         columnCount > LINKS && columnCount <= MAX_COLUMN_COUNT,
         "a table's column count is supported",
@@ -53,13 +56,14 @@ public final class LongTable extends Rows {
     this.tableId = tableId;
     this.columnCount = columnCount;
     this.shared = shared;
+    sharedAddress = shared.address;
     movedColumns = new long[columnCount];
     capture = new TableCapture(this, shared);
-    index = new KeyIndex(this, indexSeed);
+    index = new KeyIndex(shared.memory, this, indexSeed);
   }
 
   /**
-   * Returns the heap to provide per row, which lets a quarter of the rows of full tables change
+   * Returns the memory to provide per row, which lets a quarter of the rows of full tables change
    * before a snapshot has saved them. Beyond that, {@link TableSet#tryReserveMemory} waits for it.
    */
   public static int getBudgetBytesPerRow(int columnCount) {
@@ -86,18 +90,17 @@ public final class LongTable extends Rows {
 
   /** Returns the occupied or vacant row at {@code ordinal}, which is below the row count. */
   public int getRowAt(int ordinal) {
-    return getLocation(ordinal);
+    return ordinal;
   }
 
   /** Is the inverse of {@link #getRowAt}. */
   public int getOrdinal(int row) {
-    return computeOrdinal(row);
+    return row;
   }
 
   /** Returns whether {@code row}, which may be any number, is an occupied or a vacant row. */
   public boolean isRow(int row) {
-    int ordinal = computeOrdinal(row);
-    return row >= 0 && ordinal >= 0 && ordinal < rowCount && getRowAt(ordinal) == row;
+    return row >= 0 && row < rowCount;
   }
 
   /** Returns the row of a key of one column, or {@link #ABSENT}. */
@@ -135,7 +138,7 @@ public final class LongTable extends Rows {
 
   /** Returns a value of {@code row}, or 0 if the row is {@link #ABSENT}. */
   public long getValue(int row, int column) {
-    return row == ABSENT ? 0 : getSlab(row)[getOffset(row) + column];
+    return getColumn(getUnitAddress(row), column);
   }
 
   /** Adds a row with all its {@code columns}, and returns it. Its key must be absent. */
@@ -143,19 +146,19 @@ public final class LongTable extends Rows {
     Invariants.check(columns[0] != 0, "column 0 of a key is not 0");
     int row = getNextRow();
     long weightedSum = RowHasher.sumColumns(columns, 0, columnCount);
-    occupyRow(getSlab(row), getOffset(row), row, hashKey(columns[0]), weightedSum);
-    System.arraycopy(columns, 0, getSlab(row), getOffset(row), columnCount);
+    long address = getUnitAddress(row);
+    occupyRow(address, row, hashKey(columns[0]), weightedSum);
+    RawMemory.writeLongs(columns, 0, getColumnAddress(address, 0), columnCount);
     return row;
   }
 
   public void removeRow(int row) {
-    long[] slab = getSlab(row);
-    int offset = getOffset(row);
-    long key = slab[offset];
+    long address = getUnitAddress(row);
+    long key = getColumn(address, 0);
     Invariants.check(key != 0, "a removed row is occupied", tableId, row);
-    releaseRow(slab, offset, row, hashKey(key), RowHasher.sumColumns(slab, offset, columnCount));
-    slab[offset] = 0;
-    Arrays.fill(slab, offset + LINKS + 1, offset + columnCount, 0);
+    releaseRow(address, row, hashKey(key), RowHasher.sumColumns(address, columnCount));
+    putColumn(address, 0, 0);
+    RawMemory.clearLongs(getColumnAddress(address, LINKS + 1), columnCount - LINKS - 1);
   }
 
   /**
@@ -167,7 +170,7 @@ public final class LongTable extends Rows {
     int row = getRowAt(rowCount - 1);
     boolean isOccupied = getValue(row, 0) != 0;
     if (isOccupied) {
-      System.arraycopy(getSlab(row), getOffset(row), movedColumns, 0, columnCount);
+      RawMemory.readLongs(getColumnAddress(getUnitAddress(row), 0), movedColumns, 0, columnCount);
       removeRow(row);
     }
     unlinkVacantRow(row);
@@ -180,16 +183,30 @@ public final class LongTable extends Rows {
     rowCount = summary.rowCount();
     size = summary.size();
     firstVacantRow = summary.firstVacantRow();
-    shared.contentHash += rowsHash;
+    SharedTableState.addToContentHash(shared.address, rowsHash);
+    if (rowCount > 0) {
+      capture.requireMasks(rowCount);
+    }
   }
 
-  /** Thread-safe. Hashes consecutive rows, which {@code source} has in the layout of a slab. */
-  long hashRows(int firstRow, int count, long[] source, int firstOffset) {
+  /** Thread-safe. Hashes consecutive rows, whose columns {@code source} has. */
+  long hashRows(int firstRow, int count, long[] source) {
     long hash = 0;
     for (int i = 0; i < count; i++) {
       hash +=
-          RowHasher.sumColumns(source, firstOffset + i * (1 + columnCount), columnCount)
+          RowHasher.sumColumns(source, i * columnCount, columnCount)
               * RowHasher.computeRowWeight(tableId, firstRow + i);
+    }
+    return hash;
+  }
+
+  /** Like the other overload, for the rows in this table. */
+  long hashRows(int firstRow, int count) {
+    long hash = 0;
+    for (int row = firstRow; row < firstRow + count; row++) {
+      hash +=
+          RowHasher.sumColumns(getUnitAddress(row), columnCount)
+              * RowHasher.computeRowWeight(tableId, row);
     }
     return hash;
   }
@@ -198,25 +215,24 @@ public final class LongTable extends Rows {
     capture.begin(new TableSummary(rowCount, size, firstVacantRow));
   }
 
-  /** Returns the heap of the rows, the index and the undo log, without first and spare slabs. */
+  /** Returns the memory of the rows, the index and the undo log, without their spare units. */
   long getUsedBytes() {
-    return computeLoadedBytes(Math.max(rowCount, getRequiredUnitCount()))
-        + Math.max(0L, capture.getUndoLog().getRequiredUnitCount() - SMALL_SLAB_ROWS)
-            * columnCount
-            * Long.BYTES;
+    Slabs undoLog = capture.getUndoLog();
+    return computeLoadedBytes(getRequiredUnitCount())
+        + Math.max(0, undoLog.getRequiredUnitCount() - UNCOUNTED_ROWS) * undoLog.unitBytes;
   }
 
   /** Returns the result of {@link #getUsedBytes} after a load of {@code loadedRowCount} rows. */
   long computeLoadedBytes(int loadedRowCount) {
-    return Math.max(0L, loadedRowCount - SMALL_SLAB_ROWS) * getResidentBytesPerRow(columnCount);
+    return Math.max(0L, loadedRowCount - UNCOUNTED_ROWS) * getResidentBytesPerRow(columnCount);
   }
 
-  List<SpareSlabs.Consumer> listSlabConsumers() {
-    return List.of(
-        new SpareSlabs.Consumer(this, () -> 0),
-        new SpareSlabs.Consumer(index, () -> 0),
-        new SpareSlabs.Consumer(
-            capture.getUndoLog(), () -> Math.min(rowCount / 2, MAX_PREALLOCATED_UNDO_ENTRIES)));
+  void addSlabsTo(SlabPopulator populator) {
+    populator.addSlabs(this);
+    populator.addSlabs(capture.getMasks());
+    populator.addSlabs(
+        capture.getUndoLog(), () -> Math.min(rowCount / 2, MAX_PREALLOCATED_UNDO_ENTRIES));
+    index.addSlabsTo(populator);
   }
 
   SharedTableState getSharedState() {
@@ -236,12 +252,12 @@ public final class LongTable extends Rows {
   }
 
   /** Must precede a change of {@code row}; see {@link RowCursor#recordChange}. */
-  void recordChange(long[] slab, int offset, int row, long weightedDifference) {
-    SharedTableState state = shared;
-    if (slab[offset + STAMP] < state.epochStamp) {
-      capture.recordFirstChange(slab, offset, row);
+  void recordChange(long address, int row, long weightedDifference) {
+    if (getColumn(address, STAMP) < SharedTableState.getEpochStamp(sharedAddress)) {
+      capture.recordFirstChange(address, row);
     }
-    state.contentHash += weightedDifference * RowHasher.computeRowWeight(tableId, row);
+    SharedTableState.addToContentHash(
+        sharedAddress, weightedDifference * RowHasher.computeRowWeight(tableId, row));
   }
 
   /** Returns the row of a new key, for which {@link #occupyRow} must follow. */
@@ -250,21 +266,21 @@ public final class LongTable extends Rows {
   }
 
   /** See {@link RowCursor#allocateRow}. */
-  void occupyRow(long[] slab, int offset, int row, int hash, long weightedSum) {
-    long links = slab[offset + LINKS];
-    recordChange(slab, offset, row, weightedSum - links * LINKS_WEIGHT);
-    slab[offset + LINKS] = 0;
+  void occupyRow(long address, int row, int hash, long weightedSum) {
+    long links = getColumn(address, LINKS);
+    recordChange(address, row, weightedSum - links * LINKS_WEIGHT);
+    putColumn(address, LINKS, 0);
     firstVacantRow = (int) links - 1;
     index.addRow(hash, row);
     size++;
   }
 
   /** See {@link RowCursor#releaseRow}. */
-  void releaseRow(long[] slab, int offset, int row, int hash, long weightedSum) {
+  void releaseRow(long address, int row, int hash, long weightedSum) {
     index.removeRow(hash, row);
     int next = firstVacantRow;
-    recordChange(slab, offset, row, (next + 1L) * LINKS_WEIGHT - weightedSum);
-    slab[offset + LINKS] = next + 1L;
+    recordChange(address, row, (next + 1L) * LINKS_WEIGHT - weightedSum);
+    putColumn(address, LINKS, next + 1L);
     setPreviousVacant(next, row);
     firstVacantRow = row;
     size--;
@@ -291,17 +307,17 @@ public final class LongTable extends Rows {
 
   /** Replaces the bits of {@code mask} in a vacant row. */
   private void setLinks(int row, long mask, long bits) {
-    long[] slab = getSlab(row);
-    int offset = getOffset(row);
-    long difference = bits - (slab[offset + LINKS] & mask);
-    recordChange(slab, offset, row, difference * LINKS_WEIGHT);
-    slab[offset + LINKS] += difference;
+    long address = getUnitAddress(row);
+    long difference = bits - (getColumn(address, LINKS) & mask);
+    recordChange(address, row, difference * LINKS_WEIGHT);
+    putColumn(address, LINKS, getColumn(address, LINKS) + difference);
   }
 
   /** The row may hold values of a preloaded snapshot. */
   private int appendVacantRow() {
-    int row = requireUnit(rowCount++);
-    Arrays.fill(getSlab(row), getOffset(row), getOffset(row) + columnCount, 0);
+    int row = rowCount++;
+    RawMemory.clearLongs(getColumnAddress(requireUnit(row), 0), columnCount);
+    capture.requireMasks(rowCount);
     return row;
   }
 }

@@ -2,6 +2,7 @@ package dev.orderpipe.stages.table;
 
 import dev.orderpipe.protocol.ByteArrays;
 import dev.orderpipe.storage.StoredFileReader;
+import dev.orderpipe.storage.block.RawMemory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
@@ -32,14 +33,21 @@ final class PackedLongReader {
     return values[nextIndex++];
   }
 
-  void readLongs(long[] target, int offset, int length) throws IOException {
+  /** Copies {@code length} values to off-heap memory. */
+  void readLongs(long address, int length) throws IOException {
     if (length <= count - nextIndex) {
-      System.arraycopy(values, nextIndex, target, offset, length);
+      RawMemory.writeLongs(values, nextIndex, address, length);
       nextIndex += length;
     } else {
       for (int i = 0; i < length; i++) {
-        target[offset + i] = readLong();
+        RawMemory.putLong(address + (long) i * Long.BYTES, readLong());
       }
+    }
+  }
+
+  void skipLongs(int length) throws IOException {
+    for (int i = 0; i < length; i++) {
+      readLong();
     }
   }
 

@@ -11,34 +11,29 @@ import static dev.orderpipe.stages.table.LongTable.ABSENT;
  * barrier and a null check.
  */
 public class RowCursor {
-  /** Has no stamp before its columns, so a change is out of bounds. */
-  private static final long[] ABSENT_ROW = new long[Rows.MAX_COLUMN_COUNT];
-
   protected final LongTable table;
-  private final SharedTableState shared;
+  private final long directory;
+  private final long rowBytes;
+  private final long sharedAddress;
   private final int tableId;
   private int row = ABSENT;
-  protected long[] slab = ABSENT_ROW;
 
-  /** That of column 0 in {@link #slab}. */
-  protected int offset;
+  /** That of the selected row. */
+  protected long address;
 
   public RowCursor(LongTable table) {
     this.table = table;
-    shared = table.getSharedState();
+    directory = table.directory;
+    rowBytes = table.unitBytes;
+    sharedAddress = table.getSharedState().address;
     tableId = table.getTableId();
+    address = table.getUnitAddress(ABSENT);
   }
 
+  /** {@code row} is below the table's row count, or is {@link LongTable#ABSENT}. */
   public final RowCursor moveTo(int row) {
     this.row = row;
-    if (row == ABSENT) {
-      slab = ABSENT_ROW;
-      offset = 0;
-    } else {
-      LongTable rows = table;
-      slab = rows.getSlab(row);
-      offset = rows.getOffset(row);
-    }
+    address = getAddress(row);
     return this;
   }
 
@@ -51,7 +46,7 @@ public class RowCursor {
   }
 
   public final long getValue(int column) {
-    return slab[offset + column];
+    return getValue(address, column);
   }
 
   public final void setValue(int column, long value) {
@@ -60,23 +55,23 @@ public class RowCursor {
 
   public final void addToValue(int column, long difference) {
     recordChange(weighValue(column, difference));
-    slab[offset + column] += difference;
+    putValue(address, column, getValue(column) + difference);
   }
 
   /**
-   * Must precede writes to {@link #slab}, whose differences have the sum of {@link #weighValue}.
+   * Must precede calls of {@link #putValue}, whose differences have the sum of {@link #weighValue}.
    */
   protected final void recordChange(long weightedDifference) {
-    recordChange(slab, offset, row, weightedDifference);
+    recordChange(address, row, weightedDifference);
   }
 
   /** Like the other overload, for any row. */
-  protected final void recordChange(long[] slab, int offset, int row, long weightedDifference) {
-    SharedTableState state = shared;
-    if (slab[offset + Rows.STAMP] < state.epochStamp) {
-      table.getCapture().recordFirstChange(slab, offset, row);
+  protected final void recordChange(long address, int row, long weightedDifference) {
+    if (getValue(address, Rows.STAMP) < SharedTableState.getEpochStamp(sharedAddress)) {
+      table.getCapture().recordFirstChange(address, row);
     }
-    state.contentHash += weightedDifference * RowHasher.computeRowWeight(tableId, row);
+    SharedTableState.addToContentHash(
+        sharedAddress, weightedDifference * RowHasher.computeRowWeight(tableId, row));
   }
 
   /**
@@ -86,12 +81,8 @@ public class RowCursor {
    */
   protected final void allocateRow(int hash, long weightedSum) {
     LongTable rows = table;
-    int newRow = rows.getNextRow();
-    long[] newSlab = rows.getSlab(newRow);
-    row = newRow;
-    slab = newSlab;
-    offset = rows.getOffset(newRow);
-    rows.occupyRow(newSlab, offset, newRow, hash, weightedSum);
+    moveTo(rows.getNextRow());
+    rows.occupyRow(address, row, hash, weightedSum);
   }
 
   /**
@@ -101,14 +92,14 @@ public class RowCursor {
    * @param weightedSum the sum of {@link #weighValue} over its values
    */
   protected final void releaseRow(int hash, long weightedSum) {
-    table.releaseRow(slab, offset, row, hash, weightedSum);
+    table.releaseRow(address, row, hash, weightedSum);
   }
 
   /** Moves to a new row that has only a key, of one or two columns. That must be absent. */
   protected final void insertKey(long key, long secondKey) {
     allocateRow(table.hashKey(key), weighValue(0, key) + weighValue(1, secondKey));
-    slab[offset] = key;
-    slab[offset + 1] = secondKey;
+    putValue(address, 0, key);
+    putValue(address, 1, secondKey);
   }
 
   /** Gives the row another key of two columns, which must be absent. The other columns stay. */
@@ -116,17 +107,22 @@ public class RowCursor {
     KeyIndex index = table.getIndex();
     index.removeRow(index.hashKey(getValue(0)), row);
     recordChange(weighValue(0, key - getValue(0)) + weighValue(1, secondKey - getValue(1)));
-    slab[offset] = key;
-    slab[offset + 1] = secondKey;
+    putValue(address, 0, key);
+    putValue(address, 1, secondKey);
     index.addRow(index.hashKey(key), row);
   }
 
-  protected final long[] getSlab(int row) {
-    return table.getSlab(row);
+  protected final long getAddress(int row) {
+    return Slabs.getUnitAddress(directory, rowBytes, row);
   }
 
-  protected final int getOffset(int row) {
-    return table.getOffset(row);
+  protected static long getValue(long address, int column) {
+    return Rows.getColumn(address, column);
+  }
+
+  /** {@link #recordChange} must precede it. */
+  protected static void putValue(long address, int column, long value) {
+    Rows.putColumn(address, column, value);
   }
 
   protected static long weighValue(int column, long value) {

@@ -34,6 +34,15 @@ final class RowHasher {
     return sum;
   }
 
+  /** Like the other overload, for a row in a table. */
+  static long sumColumns(long rowAddress, int columnCount) {
+    long sum = 0;
+    for (int column = 0; column < columnCount; column++) {
+      sum += Rows.getColumn(rowAddress, column) * COLUMN_WEIGHTS[column];
+    }
+    return sum;
+  }
+
   private static long toWeight(long product) {
     return (product ^ (product >>> 29)) | 1;
   }

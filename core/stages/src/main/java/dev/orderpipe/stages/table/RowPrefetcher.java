@@ -11,7 +11,7 @@ public final class RowPrefetcher {
   private final LongTable table;
   private final KeyIndex index;
   private final int[] hashes = new int[MAX_KEY_COUNT];
-  private final long[] entryLocations = new long[MAX_KEY_COUNT];
+  private final long[] groupAddresses = new long[MAX_KEY_COUNT];
   private final int[] candidateRows = new int[MAX_KEY_COUNT];
   private int keyCount;
 
@@ -29,8 +29,8 @@ public final class RowPrefetcher {
    */
   public void loadIndexEntries(long[] keys, int count) {
     keyCount = count;
-    index.locateKeys(keys, count, hashes, entryLocations);
-    sink = index.loadEntries(entryLocations, count);
+    index.locateKeys(keys, count, hashes, groupAddresses);
+    sink = KeyIndex.loadEntries(groupAddresses, count);
   }
 
   /** Returns the {@link LongTable#hashKey hash} of each key of {@link #loadIndexEntries}. */
@@ -43,12 +43,11 @@ public final class RowPrefetcher {
    * LongTable#ABSENT}. The row may have another key, and an absent key may be in the table.
    */
   public int[] findCandidateRows() {
-    long[][] slabs = index.getAllSlabs();
     int[] keyHashes = hashes;
-    long[] locations = entryLocations;
+    long[] addresses = groupAddresses;
     int[] rows = candidateRows;
     for (int i = 0, count = keyCount; i < count; i++) {
-      rows[i] = KeyIndex.findCandidateRow(slabs, keyHashes[i], locations[i]);
+      rows[i] = KeyIndex.findCandidateRow(keyHashes[i], addresses[i]);
     }
     return candidateRows;
   }
@@ -58,13 +57,12 @@ public final class RowPrefetcher {
    * stores each result in {@code rowsByKey}, at the index of its key.
    */
   public int[] findCandidateRows(int[] keyIndexes, int count, int[] rowsByKey) {
-    long[][] slabs = index.getAllSlabs();
     int[] keyHashes = hashes;
-    long[] locations = entryLocations;
+    long[] addresses = groupAddresses;
     int[] rows = candidateRows;
     for (int i = 0; i < count; i++) {
       int selected = keyIndexes[i];
-      int row = KeyIndex.findCandidateRow(slabs, keyHashes[selected], locations[selected]);
+      int row = KeyIndex.findCandidateRow(keyHashes[selected], addresses[selected]);
       rows[i] = row;
       rowsByKey[selected] = row;
     }
@@ -73,15 +71,11 @@ public final class RowPrefetcher {
 
   /** Like {@link #loadRows}, for the columns after the first 8. */
   public void loadRowEnds(int[] rows, int count) {
-    if (table.getSlabCount() > 0) {
-      sink = table.loadRowEnds(rows, count);
-    }
+    sink = table.loadRowEnds(rows, count);
   }
 
   /** Loads the first {@code count} of {@code rows}, which may be {@link LongTable#ABSENT}. */
   public void loadRows(int[] rows, int count) {
-    if (table.getSlabCount() > 0) {
-      sink = table.loadRows(rows, count);
-    }
+    sink = table.loadRows(rows, count);
   }
 }

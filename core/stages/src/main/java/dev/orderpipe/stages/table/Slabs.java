@@ -1,81 +1,75 @@
 package dev.orderpipe.stages.table;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.function.IntUnaryOperator;
+import static dev.orderpipe.io.system.linux.MemoryPages.HUGE_PAGE_BYTES;
+
+import dev.orderpipe.io.system.linux.MemoryPages;
+import dev.orderpipe.storage.block.RawMemory;
 
 /**
- * A growing sequence of equal units, such as rows, in arrays that are never copied. A unit has an
- * <i>ordinal</i>, which counts from 0, and a <i>location</i>: its slab's index above its index in
- * that slab. Locations ascend with the ordinals, and resolving one takes a shift and a mask.
+ * A growing off-heap array of equal units, such as rows, which are initially 0 and never move. It
+ * consists of slabs, whose addresses are in a directory. The unit -1 can be read, and is 0.
  *
- * <p>The first {@link #SMALL_SLAB_COUNT} slabs must not exceed 256 KB, and the later ones should
- * exceed 4 MB. ZGC relocates an array between these sizes in any thread that loads it, and may
- * commit 32 MB to do so. Large slabs also keep the array headers, which every bounds check reads,
- * in the processor cache.
+ * <p>One thread requires units, and another may populate their pages before. All but the first
+ * {@link #SMALL_PAGE_BYTES} have huge pages. See journal/off-heap-tables.md.
  */
-class Slabs {
-  static final int SMALL_SLAB_COUNT = 512;
-  static final int UNIT_INDEX_BITS = 17;
-  private static final int UNIT_INDEX_MASK = (1 << UNIT_INDEX_BITS) - 1;
+public class Slabs {
+  private static final int UNIT_INDEX_BITS = 18;
 
-  /** Spares are a quarter of the units, up to so many small slabs. */
-  private static final int MAX_SMALL_SPARE_COUNT = 64;
+  /** A slab of so many longs is one huge page. */
+  private static final int SLAB_UNITS = 1 << UNIT_INDEX_BITS;
 
-  /** In a large table they are an eighth, up to so many large slabs: about 0.5 s of growth. */
-  private static final int MAX_LARGE_SPARE_COUNT = 4;
+  private static final int MAX_SLAB_COUNT = 1 << (Integer.SIZE - 1 - UNIT_INDEX_BITS);
+  private static final int SMALL_PAGE_BYTES = HUGE_PAGE_BYTES / 2;
 
-  /** Limits how long one job for spares delays those of other tables. */
-  private static final int MAX_SMALL_SLABS_PER_JOB = 32;
+  /** Precedes the directory, and holds the unit -1. */
+  private static final int ABSENT_UNIT_BYTES = 256;
 
-  private final int smallSlabUnits;
-  private final int largeSlabUnits;
-  private final IntUnaryOperator lengthOfUnits;
-  private long[][] slabs = new long[Long.BYTES][];
-  private volatile long[][] publishedSlabs = slabs;
-  private int slabCount;
+  // The populated units beyond the required ones are half of those, up to the second constant. In
+  // a large array they are a sixteenth, up to the third: 0.3 s of the fastest growth.
+  private static final int MIN_SPARE_BYTES = 32 << 10;
+  private static final int MEDIUM_SPARE_BYTES = 2 * HUGE_PAGE_BYTES;
+  private static final int MAX_SPARE_BYTES = 32 * HUGE_PAGE_BYTES;
+
+  private final TableMemory memory;
+  final long directory;
+  final long unitBytes;
   private int requiredUnitCount;
 
-  /** {@code lengthOfUnits} maps a slab's number of units to the length of its array. */
-  Slabs(int smallSlabUnits, int largeSlabUnits, IntUnaryOperator lengthOfUnits) {
-    this.smallSlabUnits = smallSlabUnits;
-    this.largeSlabUnits = largeSlabUnits;
-    this.lengthOfUnits = lengthOfUnits;
+  /** So many units have an address, and their final page size. */
+  private volatile long mappedUnitCount;
+
+  private volatile int populatedUnitCount;
+
+  /** {@code unitBytes} is a multiple of 8, and at most 128. */
+  Slabs(TableMemory memory, int unitBytes) {
+    this.memory = memory;
+    this.unitBytes = unitBytes;
+    long absentUnit = memory.mapBytes(ABSENT_UNIT_BYTES + MAX_SLAB_COUNT * Long.BYTES);
+    directory = absentUnit + ABSENT_UNIT_BYTES;
+    RawMemory.putLong(directory - Long.BYTES, absentUnit - (SLAB_UNITS - 1L) * unitBytes);
+    memory.addSlabs(this);
   }
 
-  static int getUnitIndex(int location) {
-    return location & UNIT_INDEX_MASK;
+  /** Like the other overload, for a caller that has copied the two fields. */
+  static long getUnitAddress(long directory, long unitBytes, int unit) {
+    return RawMemory.getLong(directory + (long) (unit >> UNIT_INDEX_BITS) * Long.BYTES)
+        + (unit & (SLAB_UNITS - 1)) * unitBytes;
   }
 
-  final long[] getSlab(int location) {
-    return slabs[location >>> UNIT_INDEX_BITS];
+  /** {@code unit} has been required, or is -1. Otherwise an access may end the process. */
+  public final long getUnitAddress(int unit) {
+    return getUnitAddress(directory, unitBytes, unit);
   }
 
-  /** For a loop, which then need not load the array again. */
-  final long[][] getAllSlabs() {
-    return slabs;
-  }
-
-  /** Like {@link #getSlab}, for a worker. */
-  final long[] getPublishedSlab(int location) {
-    return publishedSlabs[location >>> UNIT_INDEX_BITS];
-  }
-
-  final int getLocation(int ordinal) {
-    int largeOrdinal = ordinal - SMALL_SLAB_COUNT * smallSlabUnits;
-    return largeOrdinal < 0
-        ? computeLocation(0, ordinal, smallSlabUnits)
-        : computeLocation(SMALL_SLAB_COUNT, largeOrdinal, largeSlabUnits);
-  }
-
-  final int computeOrdinal(int location) {
-    int slabIndex = location >>> UNIT_INDEX_BITS;
-    return slabIndex < SMALL_SLAB_COUNT
-        ? slabIndex * smallSlabUnits + getUnitIndex(location)
-        : SMALL_SLAB_COUNT * smallSlabUnits
-            + (slabIndex - SMALL_SLAB_COUNT) * largeSlabUnits
-            + getUnitIndex(location);
+  /** Ensures that the units through {@code unit} have memory, and returns its address. */
+  public final long requireUnit(int unit) {
+    if (unit >= requiredUnitCount) {
+      requiredUnitCount = unit + 1;
+      if (unit >= mappedUnitCount) {
+        mapUnits(unit + 1);
+      }
+    }
+    return getUnitAddress(unit);
   }
 
   /** Returns the highest number of units that has been required. */
@@ -83,85 +77,76 @@ class Slabs {
     return requiredUnitCount;
   }
 
-  /** Ensures that the unit at {@code ordinal} has memory, and returns its location. */
-  final int requireUnit(int ordinal) {
-    int location = getLocation(ordinal);
-    requiredUnitCount = Math.max(requiredUnitCount, ordinal + 1);
-    while (slabCount <= location >>> UNIT_INDEX_BITS) {
-      addSlab(slabCount, allocateSlab(slabCount));
-    }
-    return location;
-  }
-
-  /** Frees all slabs. No worker may be reading. */
-  final void releaseSlabs() {
-    Arrays.fill(slabs, null);
-    slabCount = 0;
-    requiredUnitCount = 0;
-  }
-
-  final int getSlabCount() {
-    return slabCount;
-  }
-
-  /** Returns the number of slabs that hold {@code unitCount} units. */
-  final int countSlabs(int unitCount) {
-    return unitCount == 0 ? 0 : (getLocation(unitCount - 1) >>> UNIT_INDEX_BITS) + 1;
+  final long getResidentBytes() {
+    return Math.max(requiredUnitCount, populatedUnitCount) * unitBytes;
   }
 
   /**
-   * Returns how many slabs to add now, so that the polling thread need not allocate one.
+   * Returns the argument of the {@link #populateUnits} that is due, or 0.
    *
    * @param expectedUnitCount is provided for even if fewer units have been required
    */
-  final int countMissingSpares(int expectedUnitCount) {
-    int unitCount = Math.max(requiredUnitCount, expectedUnitCount);
-    int spareCount =
+  final int planPopulation(int expectedUnitCount) {
+    long usedBytes = Math.max(requiredUnitCount, expectedUnitCount) * unitBytes;
+    long spareBytes =
         Math.max(
-            Math.clamp(unitCount / 4, smallSlabUnits, MAX_SMALL_SPARE_COUNT * smallSlabUnits),
-            Math.min(unitCount / 8, MAX_LARGE_SPARE_COUNT * largeSlabUnits));
-    if (countUnits(slabCount) >= unitCount + spareCount - spareCount / 4) {
+            Math.clamp(usedBytes / 2, MIN_SPARE_BYTES, MEDIUM_SPARE_BYTES),
+            Math.min(usedBytes / 16, MAX_SPARE_BYTES));
+    long populatedBytes = populatedUnitCount * unitBytes;
+    if (usedBytes == 0 || populatedBytes >= usedBytes + spareBytes - spareBytes / 4) {
       return 0;
     }
-    int maxCount = Math.clamp(SMALL_SLAB_COUNT - slabCount, 1, MAX_SMALL_SLABS_PER_JOB);
-    return Math.min(maxCount, countSlabs(unitCount + spareCount) - slabCount);
+    // A short job does not delay those of other arrays.
+    long endBytes = Math.min(usedBytes + spareBytes, getResidentBytes() + MEDIUM_SPARE_BYTES);
+    return Math.clamp(endBytes / unitBytes, 0, Integer.MAX_VALUE);
   }
 
-  /** Thread-safe. When the heap grows, a slab can take milliseconds on a virtual machine. */
-  final long[] allocateSlab(int slabIndex) {
-    return new long
-        [lengthOfUnits.applyAsInt(slabIndex < SMALL_SLAB_COUNT ? smallSlabUnits : largeSlabUnits)];
-  }
-
-  /** Thread-safe. */
-  final List<long[]> allocateSlabs(int firstSlabIndex, int count) {
-    List<long[]> spares = new ArrayList<>();
-    for (int i = 0; i < count; i++) {
-      spares.add(allocateSlab(firstSlabIndex + i));
+  /** Thread-safe and blocking. Makes the first {@code unitCount} units resident, unchanged. */
+  final void populateUnits(int unitCount) {
+    mapUnits(unitCount);
+    for (int unit = populatedUnitCount; unit < unitCount; ) {
+      int count = Math.min(unitCount - unit, SLAB_UNITS - unit % SLAB_UNITS);
+      MemoryPages.populatePages(getUnitAddress(unit), count * unitBytes);
+      unit += count;
+      populatedUnitCount = unit;
     }
-    return spares;
   }
 
-  /** Appends {@code slab}, unless {@code slabIndex} is no longer the next index. */
-  final void addSlab(int slabIndex, long[] slab) {
-    if (slabIndex != slabCount) {
-      return;
+  /** Returns the physical memory to the system. The units become undefined, and stay mapped. */
+  final void discardContent() {
+    for (long unit = 0; unit < mappedUnitCount; unit += SLAB_UNITS) {
+      MemoryPages.discardPages(getUnitAddress((int) unit), getSlabBytes(unit == 0));
     }
-    if (slabCount == slabs.length) {
-      slabs = Arrays.copyOf(slabs, 2 * slabCount);
+    requiredUnitCount = 0;
+    populatedUnitCount = 0;
+  }
+
+  private synchronized void mapUnits(int unitCount) {
+    while (mappedUnitCount < unitCount) {
+      long count = mappedUnitCount;
+      if (count == 0) {
+        mapSlab(0, SMALL_PAGE_BYTES);
+        mappedUnitCount = SMALL_PAGE_BYTES / unitBytes;
+      } else if (count < SLAB_UNITS) {
+        // Advice splits a mapping, of which a simulation with many small tables would run out.
+        MemoryPages.requestHugePages(getUnitAddress(0) + SMALL_PAGE_BYTES, getSlabBytes(false));
+        mappedUnitCount = SLAB_UNITS;
+      } else {
+        MemoryPages.requestHugePages(mapSlab(count >> UNIT_INDEX_BITS, 0), getSlabBytes(false));
+        mappedUnitCount = count + SLAB_UNITS;
+      }
     }
-    slabs[slabCount++] = slab;
-    publishedSlabs = slabs;
   }
 
-  private long countUnits(int slabCount) {
-    return (long) Math.min(slabCount, SMALL_SLAB_COUNT) * smallSlabUnits
-        + (long) Math.max(0, slabCount - SMALL_SLAB_COUNT) * largeSlabUnits;
+  /** Returns the slab's address, which is {@code prefixBytes} before that of a huge page. */
+  private long mapSlab(long slabIndex, int prefixBytes) {
+    long start = memory.mapBytes(getSlabBytes(slabIndex == 0) + HUGE_PAGE_BYTES);
+    long address = start + Math.floorMod(-start - prefixBytes, HUGE_PAGE_BYTES);
+    RawMemory.putLong(directory + slabIndex * Long.BYTES, address);
+    return address;
   }
 
-  /** {@code slabUnits} is a power of two. */
-  private static int computeLocation(int firstSlabIndex, int ordinal, int slabUnits) {
-    int slabIndex = firstSlabIndex + (ordinal >>> Integer.numberOfTrailingZeros(slabUnits));
-    return (slabIndex << UNIT_INDEX_BITS) | (ordinal & (slabUnits - 1));
+  private long getSlabBytes(boolean isFirst) {
+    return SLAB_UNITS * unitBytes + (isFirst ? SMALL_PAGE_BYTES : 0);
   }
 }

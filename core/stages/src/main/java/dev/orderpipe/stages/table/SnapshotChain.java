@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class SnapshotChain {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotChain.class);
 
-  private record Link(StoredFile file, long checkpointNumber, int stripes) {}
+  private record Link(StoredFile file, long checkpointNumber, Stripes stripes) {}
 
   private final Environment environment;
   private final FileStore store;
@@ -45,8 +45,9 @@ final class SnapshotChain {
 
   void addTable(LongTable table) {
     tables.add(table);
-    readers.add(new TableReader(environment, table));
-    writers.add(new TableWriter(table));
+    BlockHashes blockHashes = new BlockHashes(table);
+    readers.add(new TableReader(environment, table, blockHashes));
+    writers.add(new TableWriter(table, blockHashes));
   }
 
   /** Reads the rows of {@code files}. After a failure, {@link #loadFiles} overwrites them all. */
@@ -69,10 +70,11 @@ final class SnapshotChain {
     for (StoredFile file : files.subList(0, preloadedCount)) {
       loadedLinks.add(skipFile(file));
     }
-    loadedLinks.addAll(readFiles(files.subList(preloadedCount, files.size()), readers));
-    for (int i = 0; i < tables.size(); i++) {
-      readers.get(i).finishTable(writers.get(i).getSegmentHashes());
+    if (preloadedCount == 0) {
+      readers.forEach(TableReader::forgetRows);
     }
+    loadedLinks.addAll(readFiles(files.subList(preloadedCount, files.size()), readers));
+    readers.forEach(TableReader::finishTable);
     files.forEach(store::pin);
     links.addAll(loadedLinks);
     return links.getLast().checkpointNumber();
@@ -85,15 +87,15 @@ final class SnapshotChain {
    */
   List<StoredFile> appendFile(long checkpointNumber, long contentHash) throws IOException {
     try {
-      int stripes = collectChangesAndSelectStripes(checkpointNumber);
+      Stripes stripes = collectChangesAndSelectStripes(checkpointNumber);
       links.add(writeFile(checkpointNumber, stripes, contentHash));
     } finally {
       tables.forEach(table -> table.getCapture().end());
     }
     writers.forEach(TableWriter::markSaved);
     int firstRequired = links.size();
-    for (int stripes = 0; stripes != Stripes.ALL; ) {
-      stripes |= links.get(--firstRequired).stripes();
+    for (Stripes stripes = new Stripes(); !stripes.containsAll(); ) {
+      stripes.addAll(links.get(--firstRequired).stripes());
     }
     releaseLinks(links.subList(0, firstRequired));
     List<StoredFile> files = links.stream().map(Link::file).toList();
@@ -106,7 +108,7 @@ final class SnapshotChain {
   }
 
   /** A chain that has lost a corrupt file is replaced as a whole. */
-  private int collectChangesAndSelectStripes(long checkpointNumber) {
+  private Stripes collectChangesAndSelectStripes(long checkpointNumber) {
     long changedSize = 0;
     long totalSize = 0;
     for (TableWriter writer : writers) {
@@ -114,17 +116,18 @@ final class SnapshotChain {
       totalSize += writer.getTotalSize();
     }
     if (links.isEmpty() || !links.stream().map(Link::file).allMatch(store::contains)) {
-      return Stripes.ALL;
+      return Stripes.selectAll();
     }
-    return Stripes.selectStripes(checkpointNumber, changedSize, totalSize)
-        | Stripes.getDueStripes(links.getLast().checkpointNumber(), checkpointNumber);
+    return Stripes.selectStripes(
+        links.getLast().checkpointNumber(), checkpointNumber, changedSize, totalSize);
   }
 
-  private Link writeFile(long checkpointNumber, int stripes, long contentHash) throws IOException {
+  private Link writeFile(long checkpointNumber, Stripes stripes, long contentHash)
+      throws IOException {
     try (StoredFileWriter file = store.createWriter("risk/" + checkpointNumber)) {
       PackedLongWriter output = new PackedLongWriter(file);
       output.writeLong(checkpointNumber);
-      output.writeLong(stripes);
+      stripes.writeStripes(output);
       output.writeLong(writers.size());
       long writtenHash = 0;
       for (TableWriter writer : writers) {
@@ -162,7 +165,7 @@ final class SnapshotChain {
         streams.add(store.openReader(file));
         inputs.add(new PackedLongReader(streams.getLast()));
         readLinks.add(
-            new Link(file, inputs.getLast().readLong(), (int) inputs.getLast().readLong()));
+            new Link(file, inputs.getLast().readLong(), Stripes.readStripes(inputs.getLast())));
         tableCounts.add(inputs.getLast().readLong());
         inputs.getLast().checkContent(tableCounts.getLast() <= tables.size());
       }
@@ -184,6 +187,9 @@ final class SnapshotChain {
       }
       if (requiredBytes > maxBytes) {
         throw new InsufficientMemoryException(requiredBytes, maxBytes);
+      }
+      for (TableReader reader : readers) {
+        reader.deriveState();
       }
       return readLinks;
     } finally {

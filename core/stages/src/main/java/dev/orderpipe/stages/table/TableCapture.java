@@ -3,6 +3,8 @@ package dev.orderpipe.stages.table;
 import static dev.orderpipe.stages.table.Rows.SEGMENT_ROWS;
 import static dev.orderpipe.stages.table.Rows.STAMP;
 
+import dev.orderpipe.io.Invariants;
+import dev.orderpipe.storage.block.RawMemory;
 import java.lang.invoke.VarHandle;
 
 /**
@@ -10,18 +12,21 @@ import java.lang.invoke.VarHandle;
  * Neither waits for the other, and {@link #begin} takes constant time.
  *
  * <p>An <i>epoch</i> lasts from one capture to the next. A row's first change in an epoch sets its
- * bit in the mask of that epoch's parity, and stamps the row. If the worker has yet to read the
- * row, that change also copies it to the undo log, and the stamp ends with the copy's location.
+ * bit in its segment's mask of that epoch's parity, and stamps the row. If the worker has yet to
+ * read the row, that change also copies it to the undo log, and the stamp ends with the copy's
+ * index.
  */
 final class TableCapture {
-  private static final int SMALL_SLAB_ENTRIES = 1024;
-  private static final int PROGRESS_STEP_SEGMENTS = 64;
+  private static final int PROGRESS_STEP_ROWS = 4096;
 
   private final Rows rows;
   private final SharedTableState shared;
   private final int columnCount;
   private final Slabs undoLog;
   private int undoEntryCount;
+
+  /** By segment: the masks of both parities. */
+  private final Slabs masks;
 
   /** Changed rows whose bits are not set yet. In one loop, the masks' cache misses overlap. */
   private final int[] unmarkedRows = new int[RowPrefetcher.MAX_KEY_COUNT];
@@ -30,8 +35,8 @@ final class TableCapture {
 
   // The state at the last call of begin.
   private TableSummary summary = TableSummary.EMPTY;
-  private int capturedEndRow;
-  private int maxRowCount;
+  private int capturedRowCount;
+  private int maskCount;
   private int capturedParity;
   private long firstLaterStamp;
 
@@ -42,43 +47,52 @@ final class TableCapture {
     this.rows = rows;
     this.shared = shared;
     columnCount = rows.getColumnCount();
-    undoLog =
-        new Slabs(SMALL_SLAB_ENTRIES, Rows.LARGE_SLAB_ROWS, entryCount -> entryCount * columnCount);
+    undoLog = new Slabs(shared.memory, columnCount * Long.BYTES);
+    masks = new Slabs(shared.memory, 2 * Long.BYTES);
   }
 
   Slabs getUndoLog() {
     return undoLog;
   }
 
+  Slabs getMasks() {
+    return masks;
+  }
+
+  /** Must precede the first change of a row below {@code rowCount}, which is positive. */
+  void requireMasks(int rowCount) {
+    masks.requireUnit((rowCount - 1) / SEGMENT_ROWS);
+  }
+
   /** Must precede the change of a row whose stamp is below the epoch's. */
-  void recordFirstChange(long[] slab, int offset, int row) {
+  void recordFirstChange(long address, int row) {
+    Invariants.check(row >= 0, "a changed row is not absent");
     unmarkedRows[unmarkedCount++] = row;
     if (unmarkedCount == unmarkedRows.length) {
       markRows(shared.getEpochParity());
     }
-    long stamp = shared.epochStamp;
-    if (row >= firstPendingRow && row < capturedEndRow) {
-      int location = undoLog.requireUnit(undoEntryCount++);
-      System.arraycopy(
-          slab, offset, undoLog.getSlab(location), getUndoOffset(location), columnCount);
-      stamp += location;
+    long stamp = SharedTableState.getEpochStamp(shared.address);
+    if (row >= firstPendingRow && row < capturedRowCount) {
+      RawMemory.copyLongs(
+          Rows.getColumnAddress(address, 0), undoLog.requireUnit(undoEntryCount), columnCount);
+      stamp += undoEntryCount++;
       VarHandle.storeStoreFence();
     }
-    slab[offset + STAMP] = stamp;
+    Rows.putColumn(address, STAMP, stamp);
     VarHandle.storeStoreFence();
   }
 
   /**
    * Captures the table, just after a new epoch has begun. A worker must then call {@link
-   * #moveChangesTo}, may read segments in ascending order, and must call {@link #end}.
+   * #moveChangesTo}, may read rows in ascending order, and must call {@link #end}.
    */
   void begin(TableSummary summary) {
     this.summary = summary;
-    capturedEndRow = rows.getLocation(summary.rowCount());
-    maxRowCount = rows.getRequiredUnitCount();
+    capturedRowCount = summary.rowCount();
+    maskCount = masks.getRequiredUnitCount();
     capturedParity = 1 - shared.getEpochParity();
     markRows(capturedParity);
-    firstLaterStamp = shared.epochStamp;
+    firstLaterStamp = SharedTableState.getEpochStamp(shared.address);
     undoEntryCount = 0;
     firstPendingRow = 0;
   }
@@ -88,47 +102,45 @@ final class TableCapture {
   }
 
   /**
-   * Adds the rows that changed in the captured epoch to {@code masks}, of the segments that remain.
+   * Adds the rows that changed in the captured epoch to {@code target}, which has one mask per
+   * segment, and clears those of dropped segments. Returns the number of rows in all its masks.
    */
-  void moveChangesTo(SegmentValues masks) {
-    for (int segment = 0; segment < Math.ceilDiv(maxRowCount, SEGMENT_ROWS); segment++) {
-      int row = rows.getLocation(segment * SEGMENT_ROWS);
-      long[] slab = rows.getPublishedSlab(row);
-      int offset = Rows.getMaskOffset(slab, row, capturedParity);
-      if (segment >= summary.getSegmentCount()) {
-        masks.setValue(segment, 0);
-        slab[offset] = 0;
-      } else if (slab[offset] != 0) {
-        masks.setValue(segment, masks.getValue(segment) | slab[offset]);
-        slab[offset] = 0;
+  long moveChangesTo(Slabs target) {
+    int segmentCount = summary.getSegmentCount();
+    long rowCount = 0;
+    for (int segment = 0; segment < maskCount; segment++) {
+      long source = getMaskAddress(segment, capturedParity);
+      long address = target.requireUnit(segment);
+      long changes = RawMemory.getLong(source);
+      long mask = segment < segmentCount ? RawMemory.getLong(address) | changes : 0;
+      RawMemory.putLong(address, mask);
+      rowCount += Long.bitCount(mask);
+      if (changes != 0) {
+        RawMemory.putLong(source, 0);
       }
     }
+    return rowCount;
   }
 
-  /** Copies the captured rows of {@code segment}, each after an arbitrary stamp. */
-  void readSegment(int segment, long[] target) {
-    int firstRow = rows.getLocation(segment * SEGMENT_ROWS);
-    long[] slab = rows.getPublishedSlab(firstRow);
-    int start = rows.getOffset(firstRow) + STAMP;
-    int length = summary.countRows(segment) * (1 + columnCount);
-    System.arraycopy(slab, start, target, 0, length);
+  /** Copies the columns of {@code count} captured rows of one segment to {@code target}. */
+  void readRows(int firstRow, int count, long[] target) {
+    int width = columnCount;
+    long start = rows.getUnitAddress(firstRow);
+    long rowBytes = rows.unitBytes;
+    for (int i = 0; i < count; i++) {
+      RawMemory.readLongs(Rows.getColumnAddress(start + i * rowBytes, 0), target, i * width, width);
+    }
     // A row is stamped before it changes, so these stamps reveal every change in the copy.
     VarHandle.loadLoadFence();
-    for (int offset = 0; offset < length; offset += 1 + columnCount) {
-      long stamp = slab[start + offset];
+    for (int i = 0; i < count; i++) {
+      long stamp = Rows.getColumn(start + i * rowBytes, STAMP);
       if (stamp >= firstLaterStamp) {
         VarHandle.loadLoadFence();
-        int location = (int) stamp;
-        System.arraycopy(
-            undoLog.getPublishedSlab(location),
-            getUndoOffset(location),
-            target,
-            offset + 1,
-            columnCount);
+        RawMemory.readLongs(undoLog.getUnitAddress((int) stamp), target, i * width, width);
       }
     }
     // Each update costs the polling thread a cache miss.
-    if (firstRow - firstPendingRow >= PROGRESS_STEP_SEGMENTS * SEGMENT_ROWS) {
+    if (firstRow - firstPendingRow >= PROGRESS_STEP_ROWS) {
       firstPendingRow = firstRow;
     }
   }
@@ -138,16 +150,15 @@ final class TableCapture {
   }
 
   private void markRows(int parity) {
-    long[][] slabs = rows.getAllSlabs();
     for (int i = 0; i < unmarkedCount; i++) {
       int row = unmarkedRows[i];
-      long[] slab = slabs[row >>> Slabs.UNIT_INDEX_BITS];
-      slab[Rows.getMaskOffset(slab, row, parity)] |= 1L << row;
+      long address = getMaskAddress(row / SEGMENT_ROWS, parity);
+      RawMemory.putLong(address, RawMemory.getLong(address) | (1L << row));
     }
     unmarkedCount = 0;
   }
 
-  private int getUndoOffset(int location) {
-    return Slabs.getUnitIndex(location) * columnCount;
+  private long getMaskAddress(int segment, int parity) {
+    return masks.getUnitAddress(segment) + (long) parity * Long.BYTES;
   }
 }

@@ -20,7 +20,7 @@ public final class TableSet implements AutoCloseable {
   private final LongSupplier memoryLimit;
   private final SnapshotChain chain;
   private final Worker writer;
-  private final SpareSlabs spareSlabs;
+  private final SlabPopulator populator;
   private final long indexSeed;
   private final List<LongTable> tables = new ArrayList<>();
   private final SharedTableState shared = new SharedTableState();
@@ -33,15 +33,16 @@ public final class TableSet implements AutoCloseable {
     this(environment, store, () -> Long.MAX_VALUE);
   }
 
-  /** {@code memoryLimit} supplies the bytes of heap that the tables may take, on any thread. */
+  /** {@code memoryLimit} supplies the bytes that the tables may take, on any thread. */
   public TableSet(Environment environment, FileStore store, LongSupplier memoryLimit) {
     this.memoryLimit = memoryLimit;
     this.store = store;
     chain = new SnapshotChain(environment, store, memoryLimit);
     writer = environment.createWorker("table-writer", Environment.Priority.BACKGROUND);
-    spareSlabs =
-        new SpareSlabs(
-            environment.createWorker("table-allocator", Environment.Priority.BACKGROUND));
+    populator =
+        new SlabPopulator(
+            environment.createWorker("table-allocator", Environment.Priority.BACKGROUND),
+            memoryLimit);
     indexSeed = environment.getRandom().nextLong();
   }
 
@@ -53,12 +54,26 @@ public final class TableSet implements AutoCloseable {
     LongTable table = new LongTable(tables.size(), keyColumnCount, columnCount, shared, indexSeed);
     tables.add(table);
     chain.addTable(table);
-    spareSlabs.addConsumers(table.listSlabConsumers());
+    table.addSlabsTo(populator);
     return table;
   }
 
+  /**
+   * Returns an array of longs for derived state, which grows like a table and is in no snapshot.
+   */
+  public Slabs createLongArray() {
+    Slabs array = new Slabs(shared.memory, Long.BYTES);
+    populator.addSlabs(array);
+    return array;
+  }
+
+  /** Returns the bytes of the off-heap memory that has been used or populated. */
+  public long computeResidentBytes() {
+    return shared.memory.computeResidentBytes();
+  }
+
   public long getContentHash() {
-    return shared.contentHash;
+    return shared.getContentHash();
   }
 
   /** Prepares the one {@link #load} that must follow, of this or another snapshot. Blocking. */
@@ -79,6 +94,7 @@ public final class TableSet implements AutoCloseable {
     } catch (IOException e) {
       // No file is pinned yet, and only the polling thread may submit the job of close().
       closeWorkers();
+      shared.memory.discardContent();
       throw e;
     }
   }
@@ -95,7 +111,7 @@ public final class TableSet implements AutoCloseable {
       if (isWriting) {
         return false;
       }
-      tables.forEach(table -> table.getCapture().getUndoLog().releaseSlabs());
+      tables.forEach(table -> table.getCapture().getUndoLog().discardContent());
       if (getUsedBytes() > maxBytes) {
         throw new InsufficientMemoryException(getUsedBytes(), maxBytes);
       }
@@ -103,14 +119,9 @@ public final class TableSet implements AutoCloseable {
     return true;
   }
 
-  /** Lets a worker allocate the memory for the tables' next growth. Call it often. */
+  /** Lets a worker populate the memory for the tables' next growth. Call it often. */
   public void replenishSpareMemory() {
-    spareSlabs.replenishSlabs();
-  }
-
-  /** Lets the same worker allocate other memory, for which the polling thread might wait 1 ms. */
-  public <T> void allocateInBackground(Worker.Task<T> allocation, Consumer<T> onSuccess) {
-    spareSlabs.allocateOther(allocation, onSuccess);
+    populator.populateSpareUnits();
   }
 
   /** Counts a checkpoint record, so that a skipped snapshot does not change all later files. */
@@ -143,9 +154,11 @@ public final class TableSet implements AutoCloseable {
     } finally {
       chain.releaseFiles();
       closeWorkers();
+      shared.memory.discardContent();
     }
   }
 
+  /** Releases the files and the memory. The rows are undefined afterwards. */
   @Override
   public void close() {
     if (isClosed) {
@@ -154,6 +167,7 @@ public final class TableSet implements AutoCloseable {
     writer.submit(
         () -> {
           chain.releaseFiles();
+          shared.memory.discardContent();
           return chain;
         },
         _ -> {},
@@ -168,7 +182,7 @@ public final class TableSet implements AutoCloseable {
       table.beginCapture();
     }
     long number = Math.max(checkpointNumber, snapshotNumber + 1);
-    long contentHash = shared.contentHash;
+    long contentHash = shared.getContentHash();
     snapshotNumber = number;
     return () -> chain.appendFile(number, contentHash);
   }
@@ -176,7 +190,7 @@ public final class TableSet implements AutoCloseable {
   private void closeWorkers() {
     isClosed = true;
     writer.close();
-    spareSlabs.close();
+    populator.close();
   }
 
   private long getUsedBytes() {

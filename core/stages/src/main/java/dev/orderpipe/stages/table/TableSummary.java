@@ -9,6 +9,13 @@ package dev.orderpipe.stages.table;
 record TableSummary(int rowCount, int size, int firstVacantRow) {
   static final TableSummary EMPTY = new TableSummary(0, 0, LongTable.ABSENT);
 
+  boolean isConsistent() {
+    return size >= 0
+        && size <= rowCount
+        && firstVacantRow >= LongTable.ABSENT
+        && firstVacantRow < rowCount;
+  }
+
   int getSegmentCount() {
     return Math.ceilDiv(rowCount, Rows.SEGMENT_ROWS);
   }

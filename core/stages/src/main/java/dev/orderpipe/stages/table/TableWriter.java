@@ -1,7 +1,9 @@
 package dev.orderpipe.stages.table;
 
+import static dev.orderpipe.stages.table.BlockHashes.BLOCK_ROWS;
 import static dev.orderpipe.stages.table.Rows.SEGMENT_ROWS;
 
+import dev.orderpipe.storage.block.RawMemory;
 import java.io.IOException;
 
 /**
@@ -12,40 +14,39 @@ import java.io.IOException;
 final class TableWriter {
   static final int END_OF_TABLE = -1;
 
+  /** The changed rows of so many segments are prefetched together. */
+  private static final int PREFETCHED_SEGMENTS = 32;
+
+  private static final int BLOCK_MASK = (1 << BLOCK_ROWS) - 1;
+  private static final int CACHE_LINE_BYTES = 64;
+
   private final LongTable table;
   private final TableCapture capture;
+  private final BlockHashes blockHashes;
   private final int columnCount;
-  private final long[] segmentRows;
+  private final long[] blockRows;
 
   /** By segment, the rows that have changed since the newest file. */
-  private final SegmentValues unsavedMasks = new SegmentValues();
-
-  /** By segment, the hash of its rows when it was last read. */
-  private final SegmentValues segmentHashes = new SegmentValues();
+  private final Slabs unsavedMasks;
 
   private TableSummary summary = TableSummary.EMPTY;
 
-  TableWriter(LongTable table) {
+  @SuppressWarnings("unused") // Keeps the compiler from removing the loads.
+  private long sink;
+
+  TableWriter(LongTable table, BlockHashes blockHashes) {
     this.table = table;
+    this.blockHashes = blockHashes;
     capture = table.getCapture();
     columnCount = table.getColumnCount();
-    segmentRows = new long[SEGMENT_ROWS * (1 + columnCount)];
-  }
-
-  /** Returns the values that a load must set. */
-  SegmentValues getSegmentHashes() {
-    return segmentHashes;
+    blockRows = new long[BLOCK_ROWS * columnCount];
+    unsavedMasks = new Slabs(table.getSharedState().memory, Long.BYTES);
   }
 
   /** Starts on a new capture, and returns the number of longs in its unsaved rows. */
   long collectChanges() {
     summary = capture.getSummary();
-    capture.moveChangesTo(unsavedMasks);
-    long rowCount = 0;
-    for (int segment = 0; segment < summary.getSegmentCount(); segment++) {
-      rowCount += Long.bitCount(unsavedMasks.getValue(segment));
-    }
-    return rowCount * columnCount;
+    return capture.moveChangesTo(unsavedMasks) * columnCount;
   }
 
   /** Returns the number of longs in all captured rows. */
@@ -54,43 +55,77 @@ final class TableWriter {
   }
 
   /** Writes the unsaved rows, and all rows of {@code stripes}. Returns the hash of all rows. */
-  long writeTable(int stripes, PackedLongWriter output) throws IOException {
+  long writeTable(Stripes stripes, PackedLongWriter output) throws IOException {
     output.writeLong(columnCount);
     output.writeLong(summary.rowCount());
     output.writeLong(summary.size());
     output.writeLong(summary.firstVacantRow());
-    long hash = 0;
-    for (int segment = 0; segment < summary.getSegmentCount(); segment++) {
-      long changedMask =
-          Stripes.containsSegment(stripes, segment) ? -1L : unsavedMasks.getValue(segment);
-      if (changedMask != 0) {
-        // The mask may include rows that the table has dropped.
-        long rowMask = -1L >>> (SEGMENT_ROWS - summary.countRows(segment));
-        writeSegment(segment, changedMask & rowMask, output);
+    blockHashes.setRowCount(summary.rowCount());
+    int segmentCount = summary.getSegmentCount();
+    for (int segment = 0; segment < segmentCount; segment++) {
+      if (segment % PREFETCHED_SEGMENTS == 0) {
+        prefetchBlocks(segment, Math.min(segment + PREFETCHED_SEGMENTS, segmentCount));
       }
-      hash += segmentHashes.getValue(segment);
+      long changedMask = stripes.containsSegment(segment) ? -1L : getUnsavedMask(segment);
+      if (changedMask != 0) {
+        writeSegment(segment, changedMask, output);
+      }
     }
     output.writeLong(END_OF_TABLE);
-    return hash;
+    return blockHashes.getSum();
   }
 
   void markSaved() {
     for (int segment = 0; segment < summary.getSegmentCount(); segment++) {
-      unsavedMasks.setValue(segment, 0);
+      RawMemory.putLong(unsavedMasks.getUnitAddress(segment), 0);
     }
   }
 
-  private void writeSegment(int segment, long savedMask, PackedLongWriter output)
+  private long getUnsavedMask(int segment) {
+    return RawMemory.getLong(unsavedMasks.getUnitAddress(segment));
+  }
+
+  /** Reads the blocks with unsaved rows in a short loop, whose cache misses overlap. */
+  private void prefetchBlocks(int firstSegment, int endSegment) {
+    long blockBytes = BLOCK_ROWS * table.unitBytes;
+    long sum = 0;
+    for (int segment = firstSegment; segment < endSegment; segment++) {
+      for (long mask = getUnsavedMask(segment); mask != 0; ) {
+        int index = Long.numberOfTrailingZeros(mask) & -BLOCK_ROWS;
+        mask &= ~((long) BLOCK_MASK << index);
+        long address = table.getUnitAddress(segment * SEGMENT_ROWS + index);
+        for (long offset = 0; offset < blockBytes; offset += CACHE_LINE_BYTES) {
+          sum += RawMemory.getLong(address + offset);
+        }
+      }
+    }
+    sink = sum;
+  }
+
+  /** {@code changedMask} may include rows that the table has dropped, which changed their block. */
+  private void writeSegment(int segment, long changedMask, PackedLongWriter output)
       throws IOException {
-    capture.readSegment(segment, segmentRows);
-    int firstRow = table.getRowAt(segment * SEGMENT_ROWS);
-    segmentHashes.setValue(
-        segment, table.hashRows(firstRow, summary.countRows(segment), segmentRows, 1));
+    int rowCount = summary.countRows(segment);
     output.writeLong(segment);
-    output.writeLong(savedMask);
-    for (long mask = savedMask; mask != 0; mask &= mask - 1) {
-      int offset = Long.numberOfTrailingZeros(mask) * (1 + columnCount) + 1;
-      output.writeLongs(segmentRows, offset, columnCount);
+    output.writeLong(changedMask & (-1L >>> (SEGMENT_ROWS - rowCount)));
+    for (long mask = changedMask; mask != 0; ) {
+      int index = Long.numberOfTrailingZeros(mask) & -BLOCK_ROWS;
+      if (index < rowCount) {
+        int count = Math.min(BLOCK_ROWS, rowCount - index);
+        writeBlock(segment * SEGMENT_ROWS + index, count, mask >>> index, output);
+      }
+      mask &= ~((long) BLOCK_MASK << index);
+    }
+  }
+
+  private void writeBlock(int firstRow, int count, long savedMask, PackedLongWriter output)
+      throws IOException {
+    capture.readRows(firstRow, count, blockRows);
+    blockHashes.setHash(firstRow / BLOCK_ROWS, table.hashRows(firstRow, count, blockRows));
+    for (int i = 0; i < count; i++) {
+      if ((savedMask >>> i & 1) != 0) {
+        output.writeLongs(blockRows, i * columnCount, columnCount);
+      }
     }
   }
 }

@@ -14,14 +14,10 @@ import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.replica.stage.StateMachine;
 import dev.orderpipe.stages.StageHost;
 import java.io.IOException;
-import java.lang.reflect.Field;
-import java.util.Collections;
-import java.util.IdentityHashMap;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** Measures the arrays of a real risk stage in its worst case against the memory budget. */
+/** Measures the memory of a real risk stage in its worst case against the memory budget. */
 class RiskMemoryTest {
   /** About the least that a replica is given. */
   private static final int MAX_OPEN_ORDERS = 300_000;
@@ -66,7 +62,7 @@ class RiskMemoryTest {
 
     long budgetBytes = (long) MAX_OPEN_ORDERS * MAX_BYTES_PER_OPEN_ORDER;
     assertThat(host.getMetric("risk_open_orders")).isGreaterThan(MAX_OPEN_ORDERS - BATCH_SIZE);
-    assertThat(measureArrays(machine, Collections.newSetFromMap(new IdentityHashMap<>())))
+    assertThat(((RiskStateMachine) machine).computeResidentBytes())
         .isBetween(budgetBytes * 3 / 4, budgetBytes + RiskStateMachine.MAX_SPARE_BYTES);
   }
 
@@ -102,32 +98,5 @@ class RiskMemoryTest {
   private void beginBatch() {
     batch.beginBatch(sequence + 1, 0);
     batch.beginRun(1, sequence, 0);
-  }
-
-  /** Returns the bytes of the long arrays that the stages' objects under {@code root} hold. */
-  private static long measureArrays(@Nullable Object root, Set<Object> visited)
-      throws IllegalAccessException {
-    if (root == null || !visited.add(root)) {
-      return 0;
-    }
-    long bytes = root instanceof long[] array ? (long) array.length * Long.BYTES : 0;
-    if (root instanceof Object[] elements) {
-      for (Object element : elements) {
-        bytes += measureArrays(element, visited);
-      }
-    } else if (root instanceof Iterable<?> elements) {
-      for (Object element : elements) {
-        bytes += measureArrays(element, visited);
-      }
-    }
-    for (Class<?> type = root.getClass();
-        type.getName().startsWith("dev.orderpipe.stages.");
-        type = type.getSuperclass()) {
-      for (Field field : type.getDeclaredFields()) {
-        field.setAccessible(true);
-        bytes += field.getType().isPrimitive() ? 0 : measureArrays(field.get(root), visited);
-      }
-    }
-    return bytes;
   }
 }

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LongTableTest {
-  /** Needs large slabs for the rows and for the buckets of the index. */
+  /** Needs several slabs for the rows and for the buckets of the index. */
   private static final int ROW_COUNT = 2_500_000;
 
   private final SharedTableState shared = new SharedTableState();
@@ -17,7 +17,8 @@ class LongTableTest {
   void largeTableFindsEveryKeyAndReusesTheRowVacatedLast() {
     LongTable table = new LongTable(0, 1, 2, shared, 1);
     IntStream.range(0, ROW_COUNT).forEach(ordinal -> table.insertRow(new long[] {ordinal + 1, 0}));
-    assertThat(table.getIndex().getSlabCount()).isGreaterThan(Slabs.SMALL_SLAB_COUNT);
+    assertThat(table.getIndex().getBucketCount() * KeyIndex.BUCKET_CAPACITY * Long.BYTES)
+        .isBetween(20 * ROW_COUNT, KeyIndex.MAX_BYTES_PER_KEY * ROW_COUNT);
     List<Integer> vacated = List.of(7, 1_048_575, 1_048_576, ROW_COUNT - 1);
     vacated.forEach(ordinal -> table.removeRow(table.getRowAt(ordinal)));
     assertThat(vacated).allMatch(ordinal -> table.findRow(ordinal + 1L) == LongTable.ABSENT);
@@ -48,6 +49,6 @@ class LongTableTest {
 
     assertThatThrownBy(() -> cursor.addToValue(1, 1)).isInstanceOf(RuntimeException.class);
     assertThat(cursor.getValue(1)).isZero();
-    assertThat(shared.contentHash).isZero();
+    assertThat(shared.getContentHash()).isZero();
   }
 }

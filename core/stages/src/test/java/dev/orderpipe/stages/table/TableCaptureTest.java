@@ -12,12 +12,13 @@ class TableCaptureTest {
 
   private final SharedTableState shared = new SharedTableState();
   private final LongTable table = new LongTable(0, 1, COLUMN_COUNT, shared, 1);
+  private final Slabs changeMasks = new Slabs(shared.memory, Long.BYTES);
   private final SplittableRandom random = new SplittableRandom(1);
 
   @Test
   void anotherThreadReadsTheCapturedRowsWhileTheyChange() {
     for (int round = 0; round < 200; round++) {
-      long expectedHash = shared.contentHash;
+      long expectedHash = shared.getContentHash();
       shared.beginEpoch();
       table.beginCapture();
       CompletableFuture<Boolean> started = new CompletableFuture<>();
@@ -51,13 +52,14 @@ class TableCaptureTest {
 
   private long hashCapturedRows() {
     TableCapture capture = table.getCapture();
-    long[] rows = new long[Rows.SEGMENT_ROWS * (1 + COLUMN_COUNT)];
+    long[] rows = new long[Rows.SEGMENT_ROWS * COLUMN_COUNT];
     long hash = 0;
-    capture.moveChangesTo(new SegmentValues());
+    capture.moveChangesTo(changeMasks);
     for (int segment = 0; segment < capture.getSummary().getSegmentCount(); segment++) {
-      capture.readSegment(segment, rows);
-      int firstRow = table.getRowAt(segment * Rows.SEGMENT_ROWS);
-      hash += table.hashRows(firstRow, capture.getSummary().countRows(segment), rows, 1);
+      int firstRow = segment * Rows.SEGMENT_ROWS;
+      int rowCount = capture.getSummary().countRows(segment);
+      capture.readRows(firstRow, rowCount, rows);
+      hash += table.hashRows(firstRow, rowCount, rows);
     }
     capture.end();
     return hash;

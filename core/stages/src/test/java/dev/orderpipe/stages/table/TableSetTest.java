@@ -139,10 +139,10 @@ class TableSetTest {
     long fullBytes = writeSnapshot(table, () -> {}).getLast().length();
     List<StoredFile> snapshot = List.of();
 
-    for (int round = 0; round < 3 * Stripes.COUNT; round++) {
+    for (int round = 0; round < 3 * Stripes.SMALL_CHAIN_LENGTH; round++) {
       changeRandomRows(100);
       snapshot = writeSnapshot(table, () -> {});
-      assertThat(snapshot).hasSizeLessThanOrEqualTo(Stripes.COUNT);
+      assertThat(snapshot).hasSizeLessThanOrEqualTo(Stripes.SMALL_CHAIN_LENGTH);
       assertThat(snapshot.getLast().length()).isLessThan(fullBytes / 20);
     }
 
@@ -223,8 +223,7 @@ class TableSetTest {
   @Test
   void snapshotDetectsARowThatDiffersFromTheHash() {
     table.setValue(1, 1);
-    Rows rows = table.getTable();
-    rows.getSlab(0)[rows.getOffset(0) + 1]++;
+    Rows.putColumn(table.getTable().getUnitAddress(0), 1, 1);
 
     assertThatThrownBy(() -> writeSnapshot(table, () -> {}))
         .hasCauseInstanceOf(CorruptFileException.class);
@@ -259,8 +258,8 @@ class TableSetTest {
   }
 
   @Test
-  void snapshotOfLargeSlabsExcludesChangesMadeWhileItIsWritten() throws IOException {
-    int keyCount = Slabs.SMALL_SLAB_COUNT * Rows.SMALL_SLAB_ROWS + 1000;
+  void snapshotOfSeveralSlabsExcludesChangesMadeWhileItIsWritten() throws IOException {
+    int keyCount = 300_000;
     IntStream.rangeClosed(1, keyCount).forEach(key -> table.setValue(key, key));
     assertSnapshotExcludes(
         () -> IntStream.rangeClosed(keyCount / 3, keyCount).forEach(key -> table.setValue(key, 1)));

@@ -2,7 +2,6 @@ package dev.orderpipe.supervisor.node;
 
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.system.SystemEnvironment;
-import dev.orderpipe.io.system.linux.HeapPages;
 import dev.orderpipe.multicast.LinkSender;
 import dev.orderpipe.node.Node;
 import dev.orderpipe.node.NodeDisks;
@@ -17,7 +16,6 @@ import dev.orderpipe.protocol.UnsupportedVersionException;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.protocol.config.TuningConfig.ProfileName;
 import dev.orderpipe.protocol.transport.ZstdLibrary;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.LaunchMode;
@@ -87,10 +85,6 @@ public final class NodeRunner {
             memory.machineBytes() / Math.max(1, countLocalNodes()),
             environment.getMetrics().register(LinkSender.RING_BYTES_METRIC)::get);
         startLogging(mode);
-        // Only that stage has large tables on the heap, and only that profile keeps its heap.
-        if (node.id().role() == Role.RISK && profile.name() == ProfileName.DEDICATED) {
-          HeapPages.start(node.id().slot());
-        }
 
         if (node.id().role() == Role.SEQUENCER || cluster.config().compression()) {
           ZstdLibrary.loadLibrary();

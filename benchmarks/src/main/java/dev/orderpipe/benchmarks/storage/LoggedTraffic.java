@@ -70,8 +70,7 @@ final class LoggedTraffic {
     days.assignFirstDay(TradingDays.fromEpochDay(tradingDay));
     factory = new RequestFactory(workload, days);
     Brokerage brokerage = workload.getBrokerage();
-    setup =
-        brokerage == null ? null : new BrokerageSetup(brokerage, factory, /* partitionCount= */ 1);
+    setup = brokerage == null ? null : new BrokerageSetup(brokerage, factory);
     if (setup != null) {
       setup.forEachControl(this::queueCommand);
       setup.forEachRunControl(/* isEnabled= */ true, this::queueCommand);

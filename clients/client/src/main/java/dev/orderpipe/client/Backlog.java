@@ -5,7 +5,9 @@ import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.BatchLayout;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The requests that were never transmitted, oldest first. Only these can be refused. */
 final class Backlog {
@@ -15,6 +17,7 @@ final class Backlog {
   private static final long MAX_BATCH_SPAN_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private final ArrayDeque<RequestBatch> batches = new ArrayDeque<>();
+  private final GatewaySettings settings;
   private final int capacity;
   private final long requestTimeoutNs;
   private final long maxDelayNs;
@@ -26,11 +29,15 @@ final class Backlog {
   private long newestBatchStartNs;
   private boolean isSheddingDue;
 
+  /** Null unless the requests wait for a {@link Handover}. It ends up in front of them. */
+  private @Nullable Backlog redirected;
+
   Backlog(
       GatewaySettings settings,
       OverloadDetector overload,
       BatchPool pool,
       ResultReporter reporter) {
+    this.settings = settings;
     capacity = settings.queueCapacity();
     requestTimeoutNs = settings.requestTimeout().toNanos();
     maxDelayNs = settings.maxQueueDelay().toNanos();
@@ -63,7 +70,8 @@ final class Backlog {
   }
 
   /** Returns whether the request has started a batch. */
-  boolean addRequest(Buffer record, int tradingDay, long tag, long submitNs, long serviceTimeNs) {
+  boolean addRequest(
+      Buffer record, long account, int tradingDay, long tag, long submitNs, long serviceTimeNs) {
     int recordLength = BatchLayout.getRecordLength(record, 0);
     RequestBatch batch = batches.peekLast();
     if (batch == null
@@ -72,10 +80,39 @@ final class Backlog {
       batch = startBatch(serviceTimeNs);
       newestBatchStartNs = submitNs;
     }
-    batch.addRequest(record, /* offset= */ 0, tradingDay, tag, submitNs + requestTimeoutNs);
+    batch.addRequest(
+        record, /* offset= */ 0, account, tradingDay, tag, submitNs + requestTimeoutNs);
     size++;
     recordBytes += recordLength;
     return batch.size() == 1;
+  }
+
+  /** Holds all requests back until {@link #finishHandover}. */
+  void startHandover() {
+    redirected = new Backlog(settings, overload, pool, reporter);
+  }
+
+  boolean isInHandover() {
+    return redirected != null;
+  }
+
+  /** Copies the request at {@code index}. Returns false outside a handover. */
+  boolean offerRedirected(
+      RequestBatch source, int index, Buffer records, int offset, long serviceTimeNs) {
+    if (redirected == null) {
+      return false;
+    }
+    redirected.copyRequest(source, index, records, offset, serviceTimeNs);
+    return true;
+  }
+
+  void finishHandover() {
+    Backlog earlier = Objects.requireNonNull(redirected);
+    redirected = null;
+    earlier.batches.reversed().forEach(batches::addFirst);
+    size += earlier.size;
+    recordBytes += earlier.recordBytes;
+    newestBatchStartNs = Long.MIN_VALUE / 2;
   }
 
   long getNextDeadlineNs() {
@@ -99,6 +136,9 @@ final class Backlog {
   }
 
   void refuseExpired(long nowNs) {
+    if (redirected != null) {
+      redirected.refuseExpired(nowNs);
+    }
     refuseThrough(nowNs, Reason.UNAVAILABLE);
   }
 
@@ -132,24 +172,30 @@ final class Backlog {
   private void copyUrgentRequests(RequestBatch source) {
     Buffer records = source.getRecords();
     for (int index = 0, offset = 0; index < source.size(); index++) {
-      int recordLength = BatchLayout.getRecordLength(records, offset);
       if (RequestClasses.isUrgent(records, offset)) {
-        if (batches.isEmpty() || !batches.getLast().hasCapacity(recordLength)) {
-          startBatch(source.getQueueTimeNs());
-        }
-        batches
-            .getLast()
-            .addRequest(
-                records,
-                offset,
-                source.getTradingDay(index),
-                source.getTag(index),
-                source.getDeadlineNs());
-        size++;
-        recordBytes += recordLength;
+        copyRequest(source, index, records, offset, source.getQueueTimeNs());
       }
-      offset += recordLength;
+      offset += BatchLayout.getRecordLength(records, offset);
     }
+  }
+
+  private void copyRequest(
+      RequestBatch source, int index, Buffer records, int offset, long queueTimeNs) {
+    int recordLength = BatchLayout.getRecordLength(records, offset);
+    if (batches.isEmpty() || !batches.getLast().hasCapacity(recordLength)) {
+      startBatch(queueTimeNs);
+    }
+    batches
+        .getLast()
+        .addRequest(
+            records,
+            offset,
+            source.getAccount(index),
+            source.getTradingDay(index),
+            source.getTag(index),
+            source.getDeadlineNs());
+    size++;
+    recordBytes += recordLength;
   }
 
   private RequestBatch startBatch(long serviceTimeNs) {
@@ -160,6 +206,9 @@ final class Backlog {
   }
 
   void refuseAll(Reason reason) {
+    if (redirected != null) {
+      redirected.refuseAll(reason);
+    }
     refuseThrough(Long.MAX_VALUE, reason);
   }
 

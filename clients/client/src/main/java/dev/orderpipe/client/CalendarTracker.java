@@ -30,6 +30,11 @@ final class CalendarTracker {
     return committedSequence;
   }
 
+  /** Uses the calendar of a parent until the first status. It is current through no sequence. */
+  void inheritCalendar(CalendarTracker parent) {
+    calendar = parent.calendar;
+  }
+
   /** Makes the next status count, whatever its sequence number. */
   void forgetSequence() {
     committedSequence = 0;

@@ -33,6 +33,10 @@ public record ClusterAccess(ClusterConfig config, int principal, Key key) {
     return new ClusterAccess(config, gatewayId, directory.getKeyFiles().readClientKey(gatewayId));
   }
 
+  public ClusterAccess withConfig(ClusterConfig newConfig) {
+    return new ClusterAccess(newConfig, principal, key);
+  }
+
   /** Reads {@code cluster.toml} and the operator key. Operator sessions never fence each other. */
   public static ClusterAccess readOperator(Path clusterDirectory) throws IOException {
     ClusterDirectory directory = new ClusterDirectory(clusterDirectory);

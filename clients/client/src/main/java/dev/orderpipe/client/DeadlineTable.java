@@ -1,19 +1,30 @@
 package dev.orderpipe.client;
 
+import java.util.Arrays;
+
 /**
  * The next deadline of each partition, in a tournament tree. A poll thus costs nothing for the
  * partitions that are not due.
  */
 final class DeadlineTable {
   /** Node 1 is the root, and node i holds the minimum of the nodes 2i and 2i + 1. */
-  private final long[] nodesNs;
+  private long[] nodesNs;
 
-  private final int firstLeaf;
+  private int firstLeaf;
 
   /** Every partition is due at first. */
   DeadlineTable(int partitionCount) {
     firstLeaf = partitionCount;
     nodesNs = new long[2 * partitionCount];
+  }
+
+  /** The new partition is due. */
+  void addPartition() {
+    long[] deadlinesNs = Arrays.copyOfRange(nodesNs, firstLeaf, 2 * firstLeaf);
+    nodesNs = new long[2 * ++firstLeaf];
+    for (int partition = 0; partition < deadlinesNs.length; partition++) {
+      setDeadline(partition, deadlinesNs[partition]);
+    }
   }
 
   void setDeadline(int partition, long deadlineNs) {

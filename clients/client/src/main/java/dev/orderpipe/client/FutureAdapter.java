@@ -2,9 +2,8 @@ package dev.orderpipe.client;
 
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
-import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.record.BatchLayout;
+import dev.orderpipe.protocol.partition.PartitionMap;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.util.concurrent.CompletableFuture;
@@ -17,10 +16,10 @@ final class FutureAdapter implements Agent {
 
   private final CompletableFuture<Void> connection = new CompletableFuture<>();
   private final FutureTable pendingFutures = new FutureTable();
-  private final Buffer record = new Buffer(BatchLayout.MAX_RECORD_BYTES);
+  private final Request submission = new Request();
   private final Environment environment;
   private final int queueCapacity;
-  private final int partitionCount;
+
   private final FutureCompleter completer;
   private final Gateway gateway;
   private volatile boolean available;
@@ -38,7 +37,7 @@ final class FutureAdapter implements Agent {
       throws IOException {
     this.environment = environment;
     queueCapacity = settings.queueCapacity();
-    partitionCount = access.config().getPartitionCount();
+
     completer =
         new FutureCompleter(environment.getClock(), "orderpipe-callback-" + access.principal());
     gateway = new Gateway(environment, access, settings, this::completeFuture);
@@ -52,8 +51,8 @@ final class FutureAdapter implements Agent {
     gateway.setDataLossHandler(handler);
   }
 
-  int getPartitionCount() {
-    return partitionCount;
+  PartitionMap getPartitionMap() {
+    return gateway.getPartitionMap();
   }
 
   int getTradingDay(int partition) {
@@ -70,17 +69,16 @@ final class FutureAdapter implements Agent {
 
   /** Thread-safe. */
   CompletableFuture<Result> submit(Request request) {
-    int partition = request.selectPartition(partitionCount);
+    int partition = request.selectPartition(getPartitionMap());
     CompletableFuture<Result> future = new CompletableFuture<>();
     boolean isFirst;
     synchronized (submissionLock) {
       if (closed || newSubmissions.size() >= queueCapacity) {
         Reason refusal = closed ? Reason.CLOSED : Reason.OVERLOADED;
-        return CompletableFuture.completedFuture(
-            new Result().reset(refusal, partition, request.getTradingDay()));
+        return CompletableFuture.completedFuture(createRefusal(refusal, partition, request));
       }
       isFirst = newSubmissions.size() == 0;
-      newSubmissions.addRequest(request, partition, future);
+      newSubmissions.addRequest(request, future);
     }
     if (isFirst) {
       environment.wakeUp();
@@ -141,15 +139,20 @@ final class FutureAdapter implements Agent {
     SubmissionBuffer submissions = takenSubmissions;
     int count = Math.min(submissions.size(), MAX_SUBMISSIONS_PER_CYCLE);
     for (int index = 0; index < count; index++) {
-      int partition = submissions.getOldestPartition();
-      int tradingDay = submissions.getOldestTradingDay();
-      int tag = pendingFutures.addFuture(submissions.removeOldest(record));
-      Reason refusal = gateway.submitRecord(partition, record, tradingDay, tag);
+      int tag = pendingFutures.addFuture(submissions.removeOldest(submission));
+      Reason refusal = gateway.submit(submission, tag);
       if (refusal != null) {
-        completeFuture(tag, new Result().reset(refusal, partition, tradingDay));
+        completeFuture(
+            tag, createRefusal(refusal, submission.selectPartition(getPartitionMap()), submission));
       }
     }
     return count;
+  }
+
+  private static Result createRefusal(Reason reason, int partition, Request request) {
+    return new Result()
+        .reset(
+            reason, partition == Request.ALL_PARTITIONS ? 0 : partition, request.getTradingDay());
   }
 
   private void completeFuture(long tag, Result result) {

@@ -3,10 +3,11 @@ package dev.orderpipe.client;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
-import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.auth.Principals;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.partition.PartitionMap;
+import dev.orderpipe.protocol.partition.Split;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * dev.orderpipe.io.system.SystemEnvironment#runCycle}.
  *
  * <p>Within a partition, requests are applied in the order of submission, and their decisions are
- * reported in that order. Retransmission and leader changes need nothing from the caller.
+ * reported in that order. Retransmission, leader changes and splits need nothing from the caller.
  */
 public final class Gateway implements Agent, AutoCloseable {
   private static final Duration AVAILABILITY_TIMEOUT = Duration.ofSeconds(2);
@@ -38,7 +40,8 @@ public final class Gateway implements Agent, AutoCloseable {
   private static final long NOT_READ = -1;
   private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
 
-  private final PartitionClient[] partitions;
+  private final RequestRouter router;
+  private final GatewayContext context;
   private final BitSet availablePartitions = new BitSet();
   private final BitSet lowDiskPartitions = new BitSet();
   private final DeadlineTable deadlines;
@@ -87,21 +90,25 @@ public final class Gateway implements Agent, AutoCloseable {
     this.connection = connection;
     this.ownsConnection = ownsConnection;
     this.access = access;
-    partitions = new PartitionClient[access.config().getPartitionCount()];
+    router =
+        new RequestRouter(
+            connection.getPartitionMap(), connection.getHandlerFailures().deferFailures(handler));
+    PartitionClient[] partitions = new PartitionClient[getPartitionCount()];
     deadlines = new DeadlineTable(partitions.length);
     Environment environment = connection.getEnvironment();
-    GatewayContext context =
+    context =
         new GatewayContext(
             environment,
             access,
             settings,
             connection.getPool(),
             deadlines,
-            connection.getHandlerFailures().deferFailures(handler),
+            router,
             this::updateState);
     Arrays.setAll(
         partitions,
         partition -> new PartitionClient(context, connection.getLink(partition), partition));
+    router.setPartitions(partitions);
     connection.addGateway(this);
     clock = environment.getClock();
     startNs = clock.getMonotonicNs();
@@ -121,6 +128,7 @@ public final class Gateway implements Agent, AutoCloseable {
       throw refusal;
     }
     long elapsedNs = clock.getMonotonicNs() - startNs;
+    PartitionClient[] partitions = router.getPartitions();
     if (Arrays.stream(partitions).anyMatch(PartitionClient::hasResponded)) {
       if (closeReason == null
           && Arrays.stream(partitions).allMatch(client -> client.getHolderCheck().isUndecided())) {
@@ -132,7 +140,9 @@ public final class Gateway implements Agent, AutoCloseable {
                 .formatted(CONNECT_TIMEOUT.toSeconds(), access.principal()));
       }
       isConnected |=
-          isAvailable() || closeReason != null || elapsedNs >= AVAILABILITY_TIMEOUT.toNanos();
+          (isAvailable() && connection.isMapCurrent())
+              || closeReason != null
+              || elapsedNs >= AVAILABILITY_TIMEOUT.toNanos();
       return isConnected;
     }
     if (elapsedNs < CONNECT_TIMEOUT.toNanos()) {
@@ -159,18 +169,14 @@ public final class Gateway implements Agent, AutoCloseable {
    *     reason for the refusal, and the handler is not called
    */
   public @Nullable Reason submit(Request request, long tag) {
-    int partition = request.selectPartition(partitions.length);
-    return submitRecord(partition, request.getRecord(), request.getTradingDay(), tag);
-  }
-
-  @Nullable Reason submitRecord(int partition, Buffer record, int tradingDay, long tag) {
     if (closeReason != null) {
+      request.selectPartition(router.getMap());
       return closeReason;
     }
     if (submitNs == NOT_READ) {
       submitNs = clock.getMonotonicNs();
     }
-    return partitions[partition].offerRequest(record, tradingDay, tag, submitNs);
+    return router.submitRequest(request, tag, submitNs);
   }
 
   @Override
@@ -185,7 +191,7 @@ public final class Gateway implements Agent, AutoCloseable {
 
   /** Returns whether every partition has an open session and accepts at least cancels. */
   public boolean isAvailable() {
-    return closeReason == null && availablePartitions.cardinality() == partitions.length;
+    return closeReason == null && availablePartitions.cardinality() == getPartitionCount();
   }
 
   /** Returns whether {@code partition} has an open session and accepts at least cancels. */
@@ -198,7 +204,7 @@ public final class Gateway implements Agent, AutoCloseable {
    * or longer to send. A caller with several clients should then pause the busiest ones.
    */
   public boolean isBacklogged(int partition) {
-    return partitions[partition].isBacklogged();
+    return getClient(partition).isBacklogged();
   }
 
   /** Returns why some partition refuses orders whatever the load, or null if none does. */
@@ -234,8 +240,17 @@ public final class Gateway implements Agent, AutoCloseable {
     dataLossHandler = handler;
   }
 
+  /** Grows with each split. Thread-safe. */
   public int getPartitionCount() {
-    return partitions.length;
+    return router.getMap().getPartitionCount();
+  }
+
+  /**
+   * Returns the latest known map. When the handler gets a result, it has every split that preceded
+   * that result in its partition's log. Thread-safe.
+   */
+  public PartitionMap getPartitionMap() {
+    return router.getMap();
   }
 
   /**
@@ -243,12 +258,17 @@ public final class Gateway implements Agent, AutoCloseable {
    * restore reuses sequence numbers. It is the cluster's ID until the first of those.
    */
   public long getHistoryId(int partition, long sequence) {
-    return access.config().clusterId() ^ partitions[partition].findLossId(sequence);
+    return access.config().clusterId() ^ getClient(partition).findLossId(sequence);
   }
 
-  /** Returns the partition that holds {@code account}. */
+  /** Returns the configuration with the partitions of all known splits. Thread-safe. */
+  public ClusterConfig getConfig() {
+    return connection.getConfig();
+  }
+
+  /** Returns the partition that holds {@code account}. Thread-safe. */
   public int getPartition(long account) {
-    return Partitions.getPartition(account, partitions.length);
+    return router.getMap().getPartition(account);
   }
 
   /**
@@ -256,12 +276,12 @@ public final class Gateway implements Agent, AutoCloseable {
    * Thread-safe.
    */
   public @Nullable TradingCalendar getCalendar(int partition) {
-    return partitions[partition].getCalendar();
+    return getClient(partition).getCalendar();
   }
 
   /** Returns the sequence number through which {@link #getCalendar} is known to be current. */
   public long getCalendarSequence(int partition) {
-    return partitions[partition].getCalendarSequence();
+    return getClient(partition).getCalendarSequence();
   }
 
   /** See {@link GatewayClient#getCurrentDay}. Thread-safe. */
@@ -271,17 +291,17 @@ public final class Gateway implements Agent, AutoCloseable {
 
   /** Like {@link #getCurrentDay}, for any account of {@code partition}. Thread-safe. */
   public int getTradingDay(int partition) {
-    return partitions[partition].getTradingDay();
+    return getClient(partition).getTradingDay();
   }
 
   /** Returns the latest known limit of open orders in {@code partition}, or 0. Thread-safe. */
   public long getOpenOrderLimit(int partition) {
-    return partitions[partition].getOpenOrderLimit();
+    return getClient(partition).getOpenOrderLimit();
   }
 
   /** Returns the latest known limit of undated IDs in {@code partition}, or 0. Thread-safe. */
   public long getUndatedIdLimit(int partition) {
-    return partitions[partition].getUndatedIdLimit();
+    return getClient(partition).getUndatedIdLimit();
   }
 
   /**
@@ -311,6 +331,13 @@ public final class Gateway implements Agent, AutoCloseable {
     return access.principal();
   }
 
+  void addSplit(Split split) {
+    deadlines.addPartition();
+    router.addSplit(
+        split, new PartitionClient(context, connection.getLink(split.child()), split.child()));
+    updateState(split.child());
+  }
+
   void finishPoll() {
     submitNs = NOT_READ;
     if (closeReason != null) {
@@ -322,13 +349,29 @@ public final class Gateway implements Agent, AutoCloseable {
     int runCount = 0;
     for (; runCount < MAX_TIMER_RUNS_PER_CYCLE && getNextDeadlineNs() <= nowNs; runCount++) {
       int partition = deadlines.findEarliestPartition();
-      partitions[partition].runTimers(nowNs);
+      getClient(partition).runTimers(nowNs);
       updateState(partition);
     }
     return runCount;
   }
 
+  /** The set of partitions never shrinks, so this gateway closes if a promotion loses a split. */
+  private void reportLostChildren(DataLoss loss) {
+    PartitionMap map = getPartitionMap();
+    for (Split split : map.getSplits()) {
+      if (split.parent() == loss.partition() && split.forkSequence() >= loss.forkSequence()) {
+        IntStream.range(split.child(), map.getPartitionCount())
+            .filter(partition -> map.isInSubtree(partition, split.child()))
+            .forEach(partition -> reportDataLoss(getClient(partition).takeInheritedLoss(loss)));
+        closeReason = Objects.requireNonNullElse(closeReason, Reason.DECISIONS_LOST);
+      }
+    }
+  }
+
   private void reportDataLoss(DataLoss loss) {
+    if (loss.isEmpty()) {
+      return;
+    }
     LOG.warn(
         "Partition {} has lost {}{} decisions of this gateway, after sequence number {}",
         loss.partition(),
@@ -344,15 +387,21 @@ public final class Gateway implements Agent, AutoCloseable {
     closeReason = Objects.requireNonNullElse(closeReason, Reason.DECISIONS_LOST);
   }
 
+  private PartitionClient getClient(int partition) {
+    return router.getPartitions()[partition];
+  }
+
   private void updateState(int partition) {
-    DataLoss loss = partitions[partition].pollDataLoss();
-    if (loss != null && !loss.isEmpty()) {
+    router.finishHandovers();
+    DataLoss loss = getClient(partition).pollDataLoss();
+    if (loss != null) {
       reportDataLoss(loss);
+      reportLostChildren(loss);
     }
 
-    availablePartitions.set(partition, partitions[partition].isAvailable());
-    lowDiskPartitions.set(partition, partitions[partition].hasLowDisk());
-    HolderCheck holder = partitions[partition].getHolderCheck();
+    availablePartitions.set(partition, getClient(partition).isAvailable());
+    lowDiskPartitions.set(partition, getClient(partition).hasLowDisk());
+    HolderCheck holder = getClient(partition).getHolderCheck();
     startNs = Math.max(startNs, holder.getLastObservationNs(startNs));
     // The ID was free in another partition, so a process may have left this session in an outage.
     boolean blocksOnlyPartition = isConnected && holder.isBlockedBySilentHolder();
@@ -363,23 +412,23 @@ public final class Gateway implements Agent, AutoCloseable {
               ? Reason.FENCED
               : Reason.CLOSED;
     }
-    String mismatch = partitions[partition].getSettingsMismatch();
+    String mismatch = getClient(partition).getSettingsMismatch();
     if (closeReason == null && mismatch != null) {
       refusal =
           new SessionRefusedException(
               SessionRefusedException.Kind.CONFIGURATION_MISMATCH, mismatch);
       closeReason = Reason.CLOSED;
     }
-    if (closeReason == null && partitions[partition].isFenced()) {
+    if (closeReason == null && getClient(partition).isFenced()) {
       closeReason = Reason.FENCED;
-    } else if (closeReason == null && partitions[partition].hasLostDecisions()) {
+    } else if (closeReason == null && getClient(partition).hasLostDecisions()) {
       closeReason = Reason.DECISIONS_LOST;
     }
   }
 
   private void closePartitions(Reason reason) {
     try {
-      for (PartitionClient partition : partitions) {
+      for (PartitionClient partition : router.getPartitions()) {
         partition.close(reason);
       }
     } finally {

@@ -2,15 +2,16 @@ package dev.orderpipe.client;
 
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.protocol.Outcome;
-import dev.orderpipe.protocol.Partitions;
+import dev.orderpipe.protocol.partition.PartitionMap;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,14 +78,17 @@ public final class GatewayClient implements AutoCloseable {
     return adapter.submit(request);
   }
 
-  /** Submits an operator command that names no account, and returns the results by partition. */
+  /**
+   * Submits a command that names no account, and returns the results by partition. A partition that
+   * was split off after its parent had logged the command has its parent's result.
+   */
   public CompletableFuture<List<Result>> submitToAllPartitions(Request command) {
-    List<CompletableFuture<Result>> futures =
-        IntStream.range(0, getPartitionCount())
-            .mapToObj(partition -> submit(command.setPartition(partition)))
-            .toList();
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+    return submit(command.setAllPartitions())
+        .thenApply(
+            summary ->
+                Objects.requireNonNullElseGet(
+                    summary.getPartitionResults(),
+                    () -> Collections.nCopies(getPartitionCount(), summary)));
   }
 
   /**
@@ -121,13 +125,19 @@ public final class GatewayClient implements AutoCloseable {
     adapter.setDataLossHandler(handler);
   }
 
+  /** Grows with each split. */
   public int getPartitionCount() {
-    return adapter.getPartitionCount();
+    return getPartitionMap().getPartitionCount();
+  }
+
+  /** See {@link Gateway#getPartitionMap}. */
+  public PartitionMap getPartitionMap() {
+    return adapter.getPartitionMap();
   }
 
   /** Returns the partition that holds {@code account}. */
   public int getPartition(long account) {
-    return Partitions.getPartition(account, getPartitionCount());
+    return getPartitionMap().getPartition(account);
   }
 
   /**

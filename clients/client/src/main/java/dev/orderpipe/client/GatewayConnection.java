@@ -6,12 +6,18 @@ import dev.orderpipe.protocol.Ranges;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.PartitionConfig;
+import dev.orderpipe.protocol.partition.PartitionMap;
+import dev.orderpipe.protocol.partition.Split;
+import dev.orderpipe.protocol.site.Site;
 import dev.orderpipe.protocol.transport.Transport;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One socket for gateways with consecutive IDs on one polling thread. Their sessions stay
@@ -19,14 +25,22 @@ import java.util.Queue;
  * as much as one gateway.
  */
 public final class GatewayConnection implements Agent, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(GatewayConnection.class);
+
   private final Queue<PartitionLink> flushQueue = new ArrayDeque<>();
   private final List<Gateway> gateways = new ArrayList<>();
   private final HandlerFailures handlerFailures = new HandlerFailures();
   private final Environment environment;
   private final List<ClusterAccess> accesses;
-  private final PartitionLink[] links;
+  private final List<PartitionLink> links = new ArrayList<>();
+  private final SplitLocator splits =
+      new SplitLocator(links, this::getPartitionMap, this::addSplit);
   private final SharedSocket socket;
   private final BatchPool pool;
+
+  /** That of {@link #accesses}, with the splits since then. */
+  private volatile ClusterConfig config;
+
   private boolean polling;
   private long pollNs;
 
@@ -41,25 +55,15 @@ public final class GatewayConnection implements Agent, AutoCloseable {
     }
     this.environment = environment;
     this.accesses = List.copyOf(accesses);
-    ClusterConfig config = accesses.getFirst().config();
-    links = new PartitionLink[config.getPartitionCount()];
+    config = accesses.getFirst().config();
     pool = new BatchPool(config.datagramBytes());
     socket =
         new SharedSocket(
             environment.getNetwork().openDatagramSocket(config.getClientAddress()),
-            links.length,
-            partition -> links[partition].receiveDatagram(pollNs));
-    int principal = accesses.getFirst().principal();
-    List<Key> keys = accesses.stream().map(ClusterAccess::key).toList();
-    for (int partition = 0; partition < links.length; partition++) {
-      Transport transport =
-          Transport.forClients(
-              environment,
-              socket.createView(),
-              config.getTransportSettings(partition),
-              principal,
-              keys);
-      links[partition] = new PartitionLink(transport, principal, keys.size(), flushQueue);
+            links::size,
+            partition -> links.get(partition).receiveDatagram(pollNs));
+    while (links.size() < config.getPartitionCount()) {
+      addLink(config);
     }
   }
 
@@ -86,6 +90,16 @@ public final class GatewayConnection implements Agent, AutoCloseable {
     }
     return new Gateway(
         this, /* ownsConnection= */ false, accesses.get(gatewayId - firstId), settings, handler);
+  }
+
+  /** See {@link Gateway#getPartitionMap}. Thread-safe. */
+  public PartitionMap getPartitionMap() {
+    return config.getPartitionMap();
+  }
+
+  /** Returns the configuration with all splits that this connection knows. Thread-safe. */
+  public ClusterConfig getConfig() {
+    return config;
   }
 
   /** Sends and receives for all open gateways. */
@@ -149,7 +163,11 @@ public final class GatewayConnection implements Agent, AutoCloseable {
   }
 
   PartitionLink getLink(int partition) {
-    return links[partition];
+    return links.get(partition);
+  }
+
+  boolean isMapCurrent() {
+    return splits.isCurrent();
   }
 
   boolean isPolling() {
@@ -163,6 +181,39 @@ public final class GatewayConnection implements Agent, AutoCloseable {
   void removeGateway(Gateway gateway) {
     gateways.remove(gateway);
     flushLinks();
+  }
+
+  private void addLink(ClusterConfig linkConfig) {
+    int principal = accesses.getFirst().principal();
+    List<Key> keys = accesses.stream().map(ClusterAccess::key).toList();
+    Transport transport =
+        Transport.forClients(
+            environment,
+            socket.createView(),
+            linkConfig.getTransportSettings(links.size()),
+            principal,
+            keys);
+    links.add(new PartitionLink(transport, principal, keys.size(), flushQueue, splits));
+  }
+
+  private void addSplit(Split split, Site childSite) {
+    LOG.info(
+        "Partition {} was split at sequence number {}. Partition {} is at {}",
+        split.parent(),
+        split.forkSequence(),
+        split.child(),
+        childSite.getSequencerAddress(0));
+    ClusterConfig extended =
+        config.withSplit(split, new PartitionConfig(childSite.nodeAddresses()));
+    addLink(extended);
+    if (childSite.id() != extended.getSiteId()) {
+      links.getLast().getTransport().getSlotChannel().moveToSite(childSite);
+    }
+    gateways.forEach(gateway -> gateway.addSplit(split));
+    config = extended;
+    for (int partition = 0; partition < split.child(); partition++) {
+      links.get(partition).resumeReplies(pollNs);
+    }
   }
 
   private void flushLinks() {

@@ -16,7 +16,7 @@ record GatewayContext(
     GatewaySettings settings,
     BatchPool pool,
     DeadlineTable deadlines,
-    ResultHandler handler,
+    RequestRouter router,
     IntConsumer messageListener,
     GatewayEpoch epoch) {
   private static final long MIN_IDLE_PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(400);
@@ -32,7 +32,7 @@ record GatewayContext(
       GatewaySettings settings,
       BatchPool pool,
       DeadlineTable deadlines,
-      ResultHandler handler,
+      RequestRouter router,
       IntConsumer messageListener) {
     this(
         environment,
@@ -40,10 +40,10 @@ record GatewayContext(
         settings,
         pool,
         deadlines,
-        handler,
+        router,
         messageListener,
         new GatewayEpoch(
-            environment.getClock(), createNonce(environment), access.config().getPartitionCount()));
+            environment.getClock(), createNonce(environment), router.getMap().getPartitionCount()));
   }
 
   /** The random part of the probe interval keeps the partitions from probing at the same time. */
@@ -61,11 +61,11 @@ record GatewayContext(
 
   /**
    * Grows with the partition count, which bounds a gateway's probe rate, and with the gateway
-   * count, which limits a sequencer's.
+   * count, which limits a sequencer's. All processes agree on the initial partition count.
    */
   private long getIdleProbeIntervalNs() {
     return Math.clamp(
-        access.config().getPartitionCount() * IDLE_PROBE_INTERVAL_PER_PARTITION_NS,
+        router.getMap().getInitialCount() * IDLE_PROBE_INTERVAL_PER_PARTITION_NS,
         Math.max(
             MIN_IDLE_PROBE_INTERVAL_NS,
             RETRY_INTERVALS_PER_IDLE_PROBE

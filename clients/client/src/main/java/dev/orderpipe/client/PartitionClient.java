@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A gateway's session and queues for one partition. */
 final class PartitionClient {
-  /** Requests wait this long for the successor of a sealed site, before they are refused. */
+  /** Requests wait this long for a new child or a sealed site's successor, before a refusal. */
   private static final long MAX_SWITCHOVER_NS = TimeUnit.SECONDS.toNanos(2);
 
   private final SessionStatusDecoder status = new SessionStatusDecoder();
@@ -41,6 +41,10 @@ final class PartitionClient {
   private HolderCheck holderCheck;
   private @Nullable DataLoss dataLoss;
   private long switchoverEndNs = Long.MIN_VALUE;
+
+  /** Until then, a child that has not been available yet counts as available. */
+  private long promotionEndNs = Long.MIN_VALUE;
+
   private Session session;
   private RequestSender sender;
   private @Nullable String settingsMismatch;
@@ -63,12 +67,13 @@ final class PartitionClient {
             transport, link.isLossReporter(principal), sequencers, environment.getMetrics());
     journal =
         new DecisionJournal(
-            link.getSites()::getStandbySequence, context.access().config().getPartitionCount());
-    reporter = new ResultReporter(partition, context.handler(), journal);
+            link.getSites()::getStandbySequence,
+            Math.max(partition + 1, context.router().getMap().getPartitionCount()));
+    reporter = new ResultReporter(partition, context.router(), journal);
     overload = new OverloadDetector(context.settings().maxQueueDelay());
     backlog = new Backlog(context.settings(), overload, context.pool(), reporter);
     window = new RequestWindow(context.pool(), reporter);
-    replies = new ReplyReceiver(window, progress, control);
+    replies = new ReplyReceiver(window, progress, control, link);
     repairs = new RepairSelector(context.access().config().gatewayCount(), progress, replies);
     holderCheck = new HolderCheck(context, partition);
     this.partition = partition;
@@ -79,7 +84,8 @@ final class PartitionClient {
   }
 
   /** Returns null if the request was queued, and otherwise why it is refused. */
-  @Nullable Reason offerRequest(Buffer record, int tradingDay, long tag, long submitNs) {
+  @Nullable Reason offerRequest(
+      Buffer record, long account, int tradingDay, long tag, long submitNs) {
     if (isRefusing()) {
       return Reason.UNAVAILABLE;
     }
@@ -93,10 +99,54 @@ final class PartitionClient {
     if (!isAwaitingAnswer()) {
       progress.restart(submitNs);
     }
-    if (backlog.addRequest(record, tradingDay, tag, submitNs, progress.getServiceTimeNs())) {
+    if (backlog.addRequest(
+        record, account, tradingDay, tag, submitNs, progress.getServiceTimeNs())) {
       publishDeadline();
     }
     return null;
+  }
+
+  /** Makes this a new child of {@code parent}. See {@link Handover}. */
+  void startHandover(PartitionClient parent) {
+    backlog.startHandover();
+    calendar.inheritCalendar(parent.calendar);
+    nowNs = context.environment().getClock().getMonotonicNs();
+    promotionEndNs = parent.isAvailable() ? nowNs + MAX_SWITCHOVER_NS : Long.MIN_VALUE;
+  }
+
+  boolean isInHandover() {
+    return backlog.isInHandover();
+  }
+
+  /** Takes a request of the parent's batch {@code source}. Returns false outside a handover. */
+  boolean offerRedirected(RequestBatch source, int index, Buffer records, int offset) {
+    return backlog.offerRedirected(source, index, records, offset, progress.getServiceTimeNs());
+  }
+
+  void finishHandover() {
+    nowNs = context.environment().getClock().getMonotonicNs();
+    if (!isAwaitingAnswer()) {
+      progress.restart(nowNs);
+    }
+    backlog.finishHandover();
+    publishDeadline();
+  }
+
+  /** Returns a position that no queued request will reach. */
+  long getEndPosition() {
+    return window.getEndPosition() + backlog.size();
+  }
+
+  /** Returns whether each request before an earlier {@link #getEndPosition} has a result. */
+  boolean hasReportedThrough(long endPosition) {
+    return window.getReportedPosition() >= Math.min(endPosition, getEndPosition());
+  }
+
+  void resumeReplies(long nowNs) {
+    this.nowNs = nowNs;
+    replies.reportConfirmedReplies(nowNs);
+    publishDeadline();
+    context.messageListener().accept(partition);
   }
 
   /** Does a bounded amount of the work that is due. */
@@ -177,6 +227,9 @@ final class PartitionClient {
         link.beginSending(context.access().principal());
       }
       if (settingsMismatch == null && link.getSites().checkStatus(node, status, nowNs)) {
+        link.checkMapVersion(status.mapVersion(), nowNs);
+        settingsMismatch =
+            SettingsCheck.findLostSplit(context.router().getMap(), partition, status);
         onStatus(node.slot());
       }
     }
@@ -213,7 +266,7 @@ final class PartitionClient {
   private void forgetTimeline() {
     session = context.createSession();
     sender = new RequestSender(context, backlog, window, progress);
-    replies = new ReplyReceiver(window, progress, control);
+    replies = new ReplyReceiver(window, progress, control, link);
     repairs = new RepairSelector(context.access().config().gatewayCount(), progress, replies);
     holderCheck = new HolderCheck(context, partition);
     calendar.forgetSequence();
@@ -224,6 +277,11 @@ final class PartitionClient {
     return link.getSites().getMap().findLossId(sequence);
   }
 
+  /** Returns this partition's decisions, which {@code parentLoss} has removed with its split. */
+  DataLoss takeInheritedLoss(DataLoss parentLoss) {
+    return journal.takeLoss(partition, parentLoss.timelineId(), parentLoss.forkSequence());
+  }
+
   /** Returns each data loss once. */
   @Nullable DataLoss pollDataLoss() {
     DataLoss polled = dataLoss;
@@ -232,7 +290,7 @@ final class PartitionClient {
   }
 
   boolean isAvailable() {
-    return session.isOpen() && !isRefusing();
+    return (session.isOpen() || nowNs < promotionEndNs) && !isRefusing();
   }
 
   boolean isBacklogged() {
@@ -315,6 +373,9 @@ final class PartitionClient {
       link.beginSending(context.access().principal());
       control.sendOpen(session, holderCheck.getEpoch());
     }
+    if (session.isOpen() && sequencers.isAvailable()) {
+      promotionEndNs = Long.MIN_VALUE;
+    }
     if (session.isOpen() != wasOpen) {
       progress.restart(nowNs);
     }
@@ -388,11 +449,12 @@ final class PartitionClient {
   }
 
   private boolean isAwaitingAnswer() {
-    return !session.isOpen() || !window.isEmpty() || !backlog.isEmpty();
+    return !session.isOpen() || nowNs < promotionEndNs || !window.isEmpty() || !backlog.isEmpty();
   }
 
   private boolean isRefusing() {
-    return (progress.isStalled() && isAwaitingAnswer() && nowNs >= switchoverEndNs)
-        || (session.isOpen() && !sequencers.isAvailable());
+    return nowNs >= promotionEndNs
+        && ((progress.isStalled() && isAwaitingAnswer() && nowNs >= switchoverEndNs)
+            || (session.isOpen() && !sequencers.isAvailable()));
   }
 }

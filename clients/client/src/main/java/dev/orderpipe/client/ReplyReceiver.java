@@ -14,8 +14,14 @@ final class ReplyReceiver {
   private final ReplyVotes votes;
   private final ProgressTimer progress;
   private final ControlSender control;
+  private final PartitionLink link;
 
-  ReplyReceiver(RequestWindow window, ProgressTimer progress, ControlSender control) {
+  /** The newest partition map that a reply presupposes. No result is reported without that map. */
+  private int mapVersion;
+
+  ReplyReceiver(
+      RequestWindow window, ProgressTimer progress, ControlSender control, PartitionLink link) {
+    this.link = link;
     this.window = window;
     this.progress = progress;
     this.control = control;
@@ -33,7 +39,12 @@ final class ReplyReceiver {
     }
     int slot = replies.confirmed() != 0 ? ReplyVotes.CONFIRMED_SLOT : replica.slot();
     votes.addVotes(slot, replies.epoch(), buffer, replies.limit(), offset + length);
-    if (votes.isOldestConfirmed()) {
+    mapVersion = Math.max(mapVersion, replies.mapVersion());
+    reportConfirmedReplies(nowNs);
+  }
+
+  void reportConfirmedReplies(long nowNs) {
+    if (link.checkMapVersion(mapVersion, nowNs) && votes.isOldestConfirmed()) {
       progress.recordReply(window.getOldestTransmissionNs(), nowNs);
       long startNumber = window.getStartNumber();
       long startSequence = votes.getConfirmedSequence();
@@ -68,6 +79,7 @@ final class ReplyReceiver {
 
   /** Discards the votes of a lost session. */
   void clear() {
+    mapVersion = 0;
     votes.clear();
   }
 }

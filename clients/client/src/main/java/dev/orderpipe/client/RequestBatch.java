@@ -10,7 +10,11 @@ import dev.orderpipe.protocol.record.BatchLayout;
 final class RequestBatch {
   static final int MAX_REQUESTS = Long.SIZE;
 
+  /** Replaces the trading day of a {@link Broadcast}'s copy, whose tag is that broadcast's ID. */
+  static final int BROADCAST_DAY = -1;
+
   private final long[] tags = new long[MAX_REQUESTS];
+  private final long[] accounts = new long[MAX_REQUESTS];
   private final int[] tradingDays = new int[MAX_REQUESTS];
   private final Buffer records;
   private int count;
@@ -35,11 +39,13 @@ final class RequestBatch {
   }
 
   /** {@code deadlineNs} becomes that of the whole batch. */
-  void addRequest(Buffer record, int offset, int tradingDay, long tag, long deadlineNs) {
+  void addRequest(
+      Buffer record, int offset, long account, int tradingDay, long tag, long deadlineNs) {
     int recordLength = BatchLayout.getRecordLength(record, offset);
     records.putBytes(length, record, offset, recordLength);
     length += recordLength;
     tags[count] = tag;
+    accounts[count] = account;
     tradingDays[count++] = tradingDay;
     this.deadlineNs = deadlineNs;
   }
@@ -79,6 +85,10 @@ final class RequestBatch {
 
   long getTag(int index) {
     return tags[index];
+  }
+
+  long getAccount(int index) {
+    return accounts[index];
   }
 
   int getTradingDay(int index) {

@@ -5,8 +5,8 @@ import static dev.orderpipe.protocol.Ranges.checkAtLeast;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.ByteArrays;
 import dev.orderpipe.protocol.Limits;
-import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.TradingDays;
+import dev.orderpipe.protocol.partition.PartitionMap;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.RecordType;
@@ -24,6 +24,8 @@ public abstract sealed class RequestRecord permits CommandRequest {
 
   static final int BODY_OFFSET = BatchLayout.RECORD_HEADER_BYTES;
 
+  static final int ALL_PARTITIONS = -2;
+
   private static final int PARTITION_OF_ACCOUNT = -1;
 
   final Buffer record = new Buffer(BatchLayout.MAX_RECORD_BYTES);
@@ -38,16 +40,20 @@ public abstract sealed class RequestRecord permits CommandRequest {
   RequestRecord() {}
 
   /**
-   * Addresses a command that names no account; call it after setting the content. Such a command
-   * has to be submitted to each partition.
+   * Addresses a command that names no account; call it after setting the content. A partition that
+   * is split before it logs the command does not pass it on; see {@link #setAllPartitions}.
    */
   public Request setPartition(int partition) {
-    if (!isPartitionWideCommand()) {
-      throw new IllegalStateException("the request's account determines its partition");
-    }
     checkAtLeast("partition", partition, 0);
-    this.partition = partition;
-    return (Request) this;
+    return setAddress(partition);
+  }
+
+  /**
+   * Like {@link #setPartition}, for every partition, including one that a split creates meanwhile.
+   * The result is that of the first partition that has not accepted the command, or of partition 0.
+   */
+  public Request setAllPartitions() {
+    return setAddress(ALL_PARTITIONS);
   }
 
   public RecordType getType() {
@@ -64,37 +70,63 @@ public abstract sealed class RequestRecord permits CommandRequest {
 
   /** Copies the request without allocating, so that another thread can submit it. */
   public void saveTo(byte[] target) {
-    ByteArrays.putLong(target, 0, account);
-    ByteArrays.putInt(target, SAVED_PARTITION_OFFSET, partition);
-    ByteArrays.putInt(target, SAVED_DAY_OFFSET, tradingDay);
-    System.arraycopy(
-        record.byteArray(), 0, target, SAVED_RECORD_OFFSET, BatchLayout.getRecordLength(record, 0));
+    saveTo(target, 0);
+  }
+
+  /** Returns the offset after the copy. */
+  int saveTo(byte[] target, int offset) {
+    int length = BatchLayout.getRecordLength(record, 0);
+    ByteArrays.putLong(target, offset, account);
+    ByteArrays.putInt(target, offset + SAVED_PARTITION_OFFSET, partition);
+    ByteArrays.putInt(target, offset + SAVED_DAY_OFFSET, tradingDay);
+    System.arraycopy(record.byteArray(), 0, target, offset + SAVED_RECORD_OFFSET, length);
+    return offset + SAVED_RECORD_OFFSET + length;
   }
 
   /**
    * Makes this the request that was saved to {@code source}. It may be submitted, but not amended.
    */
   public Request restoreFrom(byte[] source) {
-    account = ByteArrays.getLong(source, 0);
-    partition = ByteArrays.getInt(source, SAVED_PARTITION_OFFSET);
-    tradingDay = ByteArrays.getInt(source, SAVED_DAY_OFFSET);
-    record.putBytes(0, source, SAVED_RECORD_OFFSET, BODY_OFFSET);
-    record.putBytes(0, source, SAVED_RECORD_OFFSET, BatchLayout.getRecordLength(record, 0));
-    type = RecordType.fromCode(BatchLayout.getRecordType(record, 0));
+    restoreFrom(source, 0);
     return (Request) this;
   }
 
-  int selectPartition(int partitionCount) {
+  /** Returns the offset after the saved request. */
+  int restoreFrom(byte[] source, int offset) {
+    account = ByteArrays.getLong(source, offset);
+    partition = ByteArrays.getInt(source, offset + SAVED_PARTITION_OFFSET);
+    tradingDay = ByteArrays.getInt(source, offset + SAVED_DAY_OFFSET);
+    record.putBytes(0, source, offset + SAVED_RECORD_OFFSET, BODY_OFFSET);
+    int length = BatchLayout.getRecordLength(record, 0);
+    record.putBytes(0, source, offset + SAVED_RECORD_OFFSET, length);
+    type = RecordType.fromCode(BatchLayout.getRecordType(record, 0));
+    return offset + SAVED_RECORD_OFFSET + length;
+  }
+
+  /** Returns a partition of {@code map}, or {@link #ALL_PARTITIONS}. */
+  int selectPartition(PartitionMap map) {
     if (type == RecordType.UNKNOWN) {
       throw new IllegalArgumentException("the request has no content");
     }
-    if (partition != PARTITION_OF_ACCOUNT) {
-      return Objects.checkIndex(partition, partitionCount);
+    if (partition >= 0) {
+      return Objects.checkIndex(partition, map.getPartitionCount());
     }
-    if (partitionCount > 1 && isPartitionWideCommand()) {
-      throw new IllegalArgumentException("a command that names no account needs a partition");
+    if (partition == ALL_PARTITIONS) {
+      return partition;
     }
-    return Partitions.getPartition(account, partitionCount);
+    if (isPartitionWideCommand()) {
+      if (map.getInitialCount() == 1 && hasSameEffectInEachPartition()) {
+        // A program that was written for one partition means the whole cluster, also after a split.
+        return ALL_PARTITIONS;
+      } else if (map.getPartitionCount() > 1) {
+        throw new IllegalArgumentException("a command that names no account needs a partition");
+      }
+    }
+    return map.getPartition(account);
+  }
+
+  long getAccount() {
+    return account;
   }
 
   /** Returns the encoded record, which starts at offset 0. */
@@ -113,6 +145,19 @@ public abstract sealed class RequestRecord permits CommandRequest {
     this.account = account;
     tradingDay = TradingDays.NONE;
     partition = PARTITION_OF_ACCOUNT;
+    return (Request) this;
+  }
+
+  /** The firm's budget is divided among the partitions, and each has its own list of controls. */
+  private boolean hasSameEffectInEachPartition() {
+    return type != RecordType.EXPOSURE_LIMIT && type != RecordType.CONTROL_QUERY;
+  }
+
+  private Request setAddress(int address) {
+    if (!isPartitionWideCommand()) {
+      throw new IllegalStateException("the request's account determines its partition");
+    }
+    partition = address;
     return (Request) this;
   }
 

@@ -249,6 +249,8 @@ final class RequestSender {
       return batch.getEndNumber() <= creditLimit;
     }
     long limit = Math.min(creditLimit, window.getStartNumber() + window.getLimit());
-    return !backlog.isEmpty() && window.getEndNumber() + backlog.getOldest().size() <= limit;
+    return !backlog.isEmpty()
+        && !backlog.isInHandover()
+        && window.getEndNumber() + backlog.getOldest().size() <= limit;
   }
 }

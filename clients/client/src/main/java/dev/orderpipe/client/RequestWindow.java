@@ -24,6 +24,10 @@ final class RequestWindow {
   private final ResultReporter reporter;
   private long startNumber;
   private long endNumber;
+
+  /** The requests of earlier sessions. A position is this count plus a request number. */
+  private long earlierCount;
+
   private int completedUnansweredCount;
   private long completedTransmissionNs;
 
@@ -38,6 +42,18 @@ final class RequestWindow {
 
   long getEndNumber() {
     return endNumber;
+  }
+
+  long getEndPosition() {
+    return earlierCount + endNumber;
+  }
+
+  /** Returns the position of the oldest request that has no result. */
+  long getReportedPosition() {
+    return earlierCount
+        + (awaited.isEmpty()
+            ? endNumber
+            : Math.max(startNumber, awaited.getFirst().getStartNumber()));
   }
 
   long getUnansweredCount() {
@@ -137,6 +153,7 @@ final class RequestWindow {
     }
     timedOut.clear();
     retransmissions.clear();
+    earlierCount += endNumber;
     startNumber = 0;
     endNumber = 0;
   }

@@ -7,6 +7,7 @@ import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.AccountStatus;
 import dev.orderpipe.protocol.record.AccountType;
 import dev.orderpipe.protocol.record.CancelDecisions;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,7 @@ public final class Result {
   private @Nullable Page<OrderState> openOrders;
   private @Nullable Page<Position> positions;
   private @Nullable Instrument instrument;
+  private @Nullable List<Result> partitionResults;
 
   Result() {}
 
@@ -61,6 +63,10 @@ public final class Result {
     return reason;
   }
 
+  /**
+   * Returns the partition that made the decision, which {@link #getSequence} refers to. For a retry
+   * after a split, that is still the original's.
+   */
   public int getPartition() {
     return partition;
   }
@@ -187,7 +193,11 @@ public final class Result {
   }
 
   public Result copy() {
-    return copyTo(new Result());
+    Result copy = copyTo(new Result());
+    if (partitionResults != null) {
+      copy.partitionResults = partitionResults.stream().map(Result::copy).toList();
+    }
+    return copy;
   }
 
   /** Overwrites {@code copy}, which the caller must own, and returns it. It allocates nothing. */
@@ -228,7 +238,17 @@ public final class Result {
     openOrders = null;
     positions = null;
     instrument = null;
+    partitionResults = null;
     return this;
+  }
+
+  /** Returns null unless this summarizes a {@link Broadcast}. */
+  @Nullable List<Result> getPartitionResults() {
+    return partitionResults;
+  }
+
+  void setPartitionResults(List<Result> results) {
+    partitionResults = results;
   }
 
   void setDecision(long sequence, boolean duplicate) {

@@ -10,16 +10,16 @@ final class ResultReporter {
   private final Result result = new Result();
   private final ReplyDetails details = new ReplyDetails();
   private final int partition;
-  private final ResultHandler handler;
+  private final RequestRouter router;
   private final DecisionJournal journal;
 
   /** The offset in its batch of the record after that of the last reply. */
   private int nextRecordOffset;
 
-  ResultReporter(int partition, ResultHandler handler, DecisionJournal journal) {
+  ResultReporter(int partition, RequestRouter router, DecisionJournal journal) {
     this.journal = journal;
     this.partition = partition;
-    this.handler = handler;
+    this.router = router;
   }
 
   /**
@@ -33,8 +33,8 @@ final class ResultReporter {
   }
 
   void reportFailure(RequestBatch batch, int index, Reason reason) {
-    handler.onResult(
-        batch.getTag(index), result.reset(reason, partition, batch.getTradingDay(index)));
+    router.reportResult(
+        partition, batch, index, result.reset(reason, partition, getTradingDay(batch, index)));
   }
 
   /** Reports the confirmed reply that {@code reply} is on, for the request at {@code index}. */
@@ -43,9 +43,19 @@ final class ResultReporter {
         Objects.requireNonNull(
             Reason.fromCode(reply.getReasonCode()),
             "the cluster sent a reason code that this library version does not know");
-    result.reset(reason, partition, batch.getTradingDay(index));
     int recordOffset = index == 0 ? 0 : nextRecordOffset;
     nextRecordOffset = recordOffset + BatchLayout.getRecordLength(batch.getRecords(), recordOffset);
+    if (reason == Reason.WRONG_PARTITION) {
+      if (!router.redirectRequest(partition, batch, index, recordOffset)) {
+        reportFailure(batch, index, Reason.UNAVAILABLE);
+      }
+      return;
+    }
+    int loggingPartition =
+        reason.hasSequence()
+            ? router.getMap().getLoggingPartition(partition, reply.getDecisionSequence())
+            : partition;
+    result.reset(reason, loggingPartition, getTradingDay(batch, index));
     if (reason.hasSequence()) {
       journal.addDecision(reply.getDecisionSequence(), reason, batch.getRecords(), recordOffset);
       result.setDecision(reply.getDecisionSequence(), reply.isDuplicate());
@@ -53,6 +63,11 @@ final class ResultReporter {
     if (reply.hasDetail()) {
       details.readDetail(reply.getBuffer(), reply.getDetailOffset(), result);
     }
-    handler.onResult(batch.getTag(index), result);
+    router.reportResult(partition, batch, index, result);
+  }
+
+  private static int getTradingDay(RequestBatch batch, int index) {
+    int day = batch.getTradingDay(index);
+    return day == RequestBatch.BROADCAST_DAY ? Request.UNDATED : day;
   }
 }

@@ -6,6 +6,7 @@ import dev.orderpipe.protocol.slot.SlotDatagram;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import java.net.InetSocketAddress;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 
 /**
  * A connection's one socket, with a view for the transport of each partition. Hundreds of
@@ -19,7 +20,7 @@ final class SharedSocket implements AutoCloseable {
   private final Buffer datagram = new Buffer(0);
   private final DatagramSocket.Receiver dispatcher = this::dispatchDatagram;
   private final DatagramSocket socket;
-  private final int partitionCount;
+  private final IntSupplier partitionCount;
   private final IntConsumer listener;
   private InetSocketAddress source;
   private int datagramOffset;
@@ -27,7 +28,7 @@ final class SharedSocket implements AutoCloseable {
   private boolean hasDatagram;
 
   /** {@code listener} gets the partition of each datagram, and reads it through a view. */
-  SharedSocket(DatagramSocket socket, int partitionCount, IntConsumer listener) {
+  SharedSocket(DatagramSocket socket, IntSupplier partitionCount, IntConsumer listener) {
     this.socket = socket;
     this.partitionCount = partitionCount;
     this.listener = listener;
@@ -66,7 +67,7 @@ final class SharedSocket implements AutoCloseable {
           datagram, datagramOffset, EnvelopeDecoder.BLOCK_LENGTH, EnvelopeDecoder.SCHEMA_VERSION);
       partition = envelope.partition();
     }
-    return partition >= 0 && partition < partitionCount ? partition : 0;
+    return partition >= 0 && partition < partitionCount.getAsInt() ? partition : 0;
   }
 
   /** Receives only the datagram that is being dispatched. */

@@ -5,9 +5,7 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
 import dev.orderpipe.protocol.site.SiteMap;
 import dev.orderpipe.protocol.site.Timeline;
-import dev.orderpipe.protocol.slot.SiteMessage;
 import dev.orderpipe.protocol.slot.SiteMessage.MapRequest;
-import dev.orderpipe.protocol.slot.SiteMessage.MapUpdate;
 import dev.orderpipe.protocol.transport.SlotChannel;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -39,7 +37,6 @@ final class SiteLocator {
     this.channel = channel;
     this.principal = principal;
     this.listener = listener;
-    channel.setSiteListener((message, _, _) -> onMessage(message));
   }
 
   SiteMap getMap() {
@@ -79,10 +76,7 @@ final class SiteLocator {
     }
   }
 
-  private void onMessage(SiteMessage message) {
-    if (!(message instanceof MapUpdate(SiteMap received, long receivedSequence))) {
-      return;
-    }
+  void onMapUpdate(SiteMap received, long receivedSequence) {
     if (received.isNewerThan(map)) {
       SiteMap previous = map;
       map = received;

@@ -25,12 +25,19 @@ import dev.orderpipe.protocol.control.ReplyNakDecoder;
 import dev.orderpipe.protocol.control.RequestsDecoder;
 import dev.orderpipe.protocol.control.SessionProbeDecoder;
 import dev.orderpipe.protocol.control.SessionStatusEncoder;
+import dev.orderpipe.protocol.partition.HashRange;
+import dev.orderpipe.protocol.partition.Split;
 import dev.orderpipe.protocol.record.BatchLayout;
+import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.protocol.reply.ReplyRunWriter;
 import dev.orderpipe.protocol.reply.ReplyRuns;
+import dev.orderpipe.protocol.site.Site;
+import dev.orderpipe.protocol.slot.SplitMessage.SplitRequest;
+import dev.orderpipe.protocol.slot.SplitMessage.SplitUpdate;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Sender;
+import dev.orderpipe.protocol.transport.SlotChannel;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.protocol.transport.TransportSettings;
 import java.io.IOException;
@@ -38,6 +45,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
@@ -77,6 +85,7 @@ final class FakePartition {
   int requestMessageCount;
   int probeCount;
   int nakCount;
+  boolean answersSplitRequests = true;
 
   /** What a status reports instead of the holder's address, as behind a NAT. */
   InetSocketAddress translatedAddress;
@@ -84,6 +93,11 @@ final class FakePartition {
   private final List<InetSocketAddress> addresses = new ArrayList<>();
   private final List<Transport> transports = new ArrayList<>();
   private final Clock clock;
+  private final List<SplitUpdate> splits = new ArrayList<>();
+  private final BitSet redirectedIndexes = new BitSet();
+  private final int partition;
+  private HashRange range = HashRange.ALL;
+  private int mapVersion;
   private long view;
   private long sessionOpenNs;
   private int sessionId;
@@ -96,6 +110,7 @@ final class FakePartition {
 
   FakePartition(int partition, Function<NodeId, Environment> environments) throws IOException {
     clock = environments.apply(NodeId.ALL.getFirst()).getClock();
+    this.partition = partition;
     List<DatagramSocket> sockets = new ArrayList<>();
     for (NodeId node : NodeId.ALL) {
       sockets.add(
@@ -111,6 +126,15 @@ final class FakePartition {
       transports.add(
           Transport.forNode(
               environments.apply(node), sockets.get(node.index()), settings, node, NODE_KEY));
+      SlotChannel channel = transports.getLast().getSlotChannel();
+      channel.setSiteListener(
+          (message, principal, source) ->
+              splits.stream()
+                  .filter(
+                      update ->
+                          answersSplitRequests
+                              && message.equals(new SplitRequest(update.split().child())))
+                  .forEach(update -> channel.sendMessage(update, principal, source)));
     }
   }
 
@@ -150,6 +174,23 @@ final class FakePartition {
         return Long.MAX_VALUE;
       }
     };
+  }
+
+  /** Forks {@code child} from this partition, in a cluster that had one partition at first. */
+  void splitOff(FakePartition child, long boundaryHash) {
+    Split split = new Split(partition, child.partition, boundaryHash, records.size());
+    splits.add(new SplitUpdate(split, new Site(CLUSTER_ID, child.addresses)));
+    mapVersion = child.partition;
+    child.mapVersion = mapVersion;
+    child.range = new HashRange(boundaryHash, range.lastHash());
+    range = new HashRange(range.firstHash(), boundaryHash - 1);
+    child.records.addAll(records);
+    child.sessionStartIndex = records.size();
+    child.sessionId = sessionId;
+    child.sessionNumber = sessionNumber + 1;
+    child.sessionNonce = sessionNonce;
+    child.gatewayEpoch = gatewayEpoch;
+    child.sessionAddress = sessionAddress;
   }
 
   void electNextLeader() {
@@ -227,6 +268,10 @@ final class FakePartition {
     for (int offset = requests.limit(); offset < body.capacity(); number++) {
       int length = BatchLayout.getRecordLength(body, offset);
       if (number == getNextRequestNumber()) {
+        RequestReader request = new RequestReader().wrap(body, offset);
+        redirectedIndexes.set(
+            records.size(),
+            request.getType().hasRequestId() && !range.containsAccount(request.getAccount()));
         records.add(copyRange(body, offset, length));
       }
       offset += length;
@@ -248,7 +293,8 @@ final class FakePartition {
               .get(NodeId.of(Role.REPLY, slot).index())
               .getClientOutbox(Sessions.getPrincipal(sessionId), sessionAddress);
       ReplyRunWriter writer = new ReplyRunWriter();
-      writer.addDecision(replyReasons[slot].code());
+      boolean isRedirected = redirectedIndexes.get((int) (sessionStartIndex + number));
+      writer.addDecision((isRedirected ? Reason.WRONG_PARTITION : replyReasons[slot]).code());
       Buffer run = writer.finishRun(number, sessionStartIndex + number + 1, 0);
       int length = ReplyRuns.getLength(run, 0);
       int offset = outbox.claim(MessageType.REPLIES, RepliesEncoder.BLOCK_LENGTH + length);
@@ -258,6 +304,7 @@ final class FakePartition {
               .sessionId(sessionId)
               .sessionNumber(sessionNumber)
               .epoch(replyEpochs[slot])
+              .mapVersion(mapVersion)
               .confirmed(Flags.encode(confirmsReplies));
       outbox.getBuffer().putBytes(replies.limit(), run, 0, length);
     }
@@ -295,6 +342,7 @@ final class FakePartition {
         .holderAgeNanos(clock.getMonotonicNs() - sessionOpenNs)
         .testCluster(Flags.encode(testCluster))
         .partitionCount(partitionCount)
+        .mapVersion(mapVersion)
         .datagramBytes(datagramBytes)
         .committedSequence(Math.max(sessionNumber, records.size()) + otherRecordCount)
         .committedRequestNumber(getNextRequestNumber())

@@ -9,6 +9,7 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.partition.PartitionMap;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
@@ -153,8 +154,9 @@ class RequestTest {
   void onlyCommandsWithoutAnAccountTakeAPartition() {
     assertThatIllegalStateException().isThrownBy(() -> request.setAccountQuery(1).setPartition(0));
     request.setEndOfDay(1, "alice", "test");
-    assertThatIllegalArgumentException().isThrownBy(() -> request.selectPartition(4));
-    assertThat(request.setPartition(3).selectPartition(4)).isEqualTo(3);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> request.selectPartition(PartitionMap.createUnsplit(4)));
+    assertThat(request.setPartition(3).selectPartition(PartitionMap.createUnsplit(4))).isEqualTo(3);
   }
 
   private static void assertInvalid(String parameter, Runnable call) {

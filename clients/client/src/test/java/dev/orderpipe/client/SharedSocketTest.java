@@ -34,7 +34,7 @@ class SharedSocketTest {
         new SlotDatagram(partition, GATEWAY_ID, new SlotMessage.TableUpdate(SlotTable.INITIAL))
             .encode(/* clusterId= */ 1, new SlotAuthenticators(_ -> key));
 
-    try (SharedSocket socket = new SharedSocket(receiver, PARTITION_COUNT, partitions::add)) {
+    try (SharedSocket socket = new SharedSocket(receiver, () -> PARTITION_COUNT, partitions::add)) {
       openSocket("node").send(receiver.getLocalAddress(), data, 0, data.length);
       simulation.runFor(Duration.ofMillis(10));
       socket.poll();

@@ -1,5 +1,7 @@
 package dev.orderpipe.gateway.dispatch;
 
+import java.util.Arrays;
+
 /**
  * Bounds one session thread's unanswered requests, and divides that bound equally among the
  * sessions that have any. Each partition has its own part, so a slow one takes nothing from the
@@ -16,20 +18,27 @@ public final class RequestQuota {
   private static final int MIN_BUSY_UNITS = 16;
 
   private final Pipeline pipeline;
-  private final int maxUnitsPerPartition;
-  private final int[] unitsByPartition;
+  private final int threadCount;
+
+  private int maxUnitsPerPartition;
+  private int[] unitsByPartition = {};
 
   /** The number of shares that hold at least one unit of the partition. */
-  private final int[] holderCountsByPartition;
+  private int[] holderCountsByPartition = {};
 
   /** Each of the {@code threadCount} session threads has its own part of {@link #MAX_UNITS}. */
   public RequestQuota(Pipeline pipeline, int threadCount) {
     this.pipeline = pipeline;
+    this.threadCount = threadCount;
+    updatePartitionCount();
+  }
+
+  private void updatePartitionCount() {
     int partitionCount = pipeline.getPartitionCount();
     maxUnitsPerPartition =
         Math.max(MAX_UNITS / threadCount / partitionCount, MIN_UNITS_PER_PARTITION);
-    unitsByPartition = new int[partitionCount];
-    holderCountsByPartition = new int[partitionCount];
+    unitsByPartition = Arrays.copyOf(unitsByPartition, partitionCount);
+    holderCountsByPartition = Arrays.copyOf(holderCountsByPartition, partitionCount);
   }
 
   /** Returns the cost of a request whose message has {@code byteCount} bytes. */
@@ -43,7 +52,7 @@ public final class RequestQuota {
 
   /** One session's part of the quota. */
   public final class Share {
-    private final int[] heldUnits = new int[unitsByPartition.length];
+    private int[] heldUnits = new int[unitsByPartition.length];
 
     private Share() {}
 
@@ -52,7 +61,7 @@ public final class RequestQuota {
      * pause would delay those of other partitions or last for an outage.
      */
     public boolean requiresPause() {
-      return heldUnits.length == 1
+      return unitsByPartition.length == 1
           && (!hasCapacity(0) || delaysOthers())
           && pipeline.isAvailable(0);
     }
@@ -63,6 +72,10 @@ public final class RequestQuota {
     }
 
     public boolean tryAcquire(int partition, int units) {
+      if (partition >= heldUnits.length) {
+        updatePartitionCount();
+        heldUnits = Arrays.copyOf(heldUnits, unitsByPartition.length);
+      }
       if (!hasCapacity(partition)) {
         return false;
       }

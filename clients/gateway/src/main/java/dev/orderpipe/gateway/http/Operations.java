@@ -61,9 +61,7 @@ record Operations(SharedPipeline pipeline, Client client) {
     for (String symbol : prices.listNames()) {
       long price =
           FieldParser.parsePositivePrice("the price of " + symbol, prices.getNumberText(symbol));
-      for (int partition = 0; partition < pipeline.getPartitionCount(); partition++) {
-        updates.add(new Request().setReferencePrice(symbol, price).setPartition(partition));
-      }
+      updates.add(new Request().setReferencePrice(symbol, price).setAllPartitions());
     }
     if (updates.isEmpty()) {
       throw new IllegalArgumentException("prices must have at least one symbol");

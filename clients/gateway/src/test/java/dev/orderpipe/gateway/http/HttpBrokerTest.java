@@ -142,7 +142,7 @@ class HttpBrokerTest {
     assertThat(fixture.exchangePost("reference-prices", body.replace("0.60125", "0")))
         .contains(" 400 ", "the price of BRK/B");
     assertThat(fixture.exchangePost("reference-prices", body)).contains(" 200 ", "accepted");
-    assertThat(fixture.submittedRequests).hasSize(4);
+    assertThat(fixture.submittedRequests).hasSize(2);
 
     fixture.addResult(Reason.OVERLOADED, 0);
     fixture.addResult(Reason.TOO_MANY_INSTRUMENTS, 0);

@@ -159,7 +159,8 @@ public final class HttpRequestFuzzer implements SharedPipeline {
     boolean isTransmitted =
         !reasons.isEmpty()
             && (reasons.getLast().outcome() != Outcome.REFUSED
-                || reasons.getLast() == Reason.RECONCILING);
+                || reasons.getLast() == Reason.RECONCILING
+                || reasons.getLast() == Reason.WRONG_PARTITION);
     assertThat(rejections)
         .as("the audit's rows for %s", expected)
         .hasSize(hasValidCredentials && isOrder && !isTransmitted ? 1 : 0);

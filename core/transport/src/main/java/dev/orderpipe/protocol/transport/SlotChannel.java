@@ -14,6 +14,7 @@ import dev.orderpipe.protocol.slot.SlotMessage.ReplaceRequest;
 import dev.orderpipe.protocol.slot.SlotMessage.TableRequest;
 import dev.orderpipe.protocol.slot.SlotMessage.TableUpdate;
 import dev.orderpipe.protocol.slot.SlotTable;
+import dev.orderpipe.protocol.slot.SplitMessage;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -241,7 +242,7 @@ public final class SlotChannel {
 
   private static boolean isPermittedAtNode(SlotDatagram datagram) {
     return switch (datagram.message()) {
-      case TableRequest _, SiteMessage.MapRequest _ -> true;
+      case TableRequest _, SiteMessage.MapRequest _, SplitMessage.SplitRequest _ -> true;
       case ReplaceRequest _, SiteMessage.Command _ -> datagram.principal() == Principals.OPERATOR;
       default -> datagram.principal() == SlotDatagram.NODES;
     };

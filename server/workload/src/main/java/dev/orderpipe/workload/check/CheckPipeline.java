@@ -24,6 +24,7 @@ final class CheckPipeline {
     final RequestValues values = new RequestValues();
     long number;
     int accountNumber;
+    int partition;
     Reason reason = Reason.OK;
   }
 
@@ -34,6 +35,7 @@ final class CheckPipeline {
     final GeneratedRequest request = new GeneratedRequest(workload);
     final long[] numbers = new long[BATCH_SIZE];
     final long[] sequences = new long[BATCH_SIZE];
+    final int[] partitions = new int[BATCH_SIZE];
     final byte[] reasonCodes = new byte[BATCH_SIZE];
     final Decision[] decisions =
         Stream.generate(Decision::new).limit(BATCH_SIZE).toArray(Decision[]::new);
@@ -44,6 +46,7 @@ final class CheckPipeline {
       for (int index = 0; index < size; index++) {
         Decision decision = decisions[index];
         decision.number = numbers[index];
+        decision.partition = partitions[index];
         request.moveTo(decision.number).copyValuesTo(decision.values, days).sequence =
             sequences[index];
         decision.accountNumber = request.getAccountNumber();
@@ -88,9 +91,10 @@ final class CheckPipeline {
   }
 
   /** Throws what the consumer has thrown for an earlier batch. */
-  void addDecision(long number, Answer answer) {
+  void addDecision(int partition, long number, Answer answer) {
     Batch batch = batches.getLast();
     batch.numbers[lastBatchSize] = number;
+    batch.partitions[lastBatchSize] = partition;
     batch.sequences[lastBatchSize] = answer.getSequence();
     batch.reasonCodes[lastBatchSize] = answer.getReason().code();
     if (++lastBatchSize == BATCH_SIZE) {

@@ -3,6 +3,8 @@ package dev.orderpipe.workload.check;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entries of one partition's log that change decisions but are not requests of the run. The
@@ -21,13 +23,33 @@ public final class ControlLog {
 
   private long knownSequence;
 
+  /** Has the entries through {@link #forkSequence}. */
+  private final @Nullable ControlLog parent;
+
+  private final long forkSequence;
+
+  public ControlLog() {
+    parent = null;
+    forkSequence = -1;
+  }
+
+  /** Creates the log of a child, which ignores added entries through {@code forkSequence}. */
+  public ControlLog(ControlLog parent, long forkSequence) {
+    this.parent = parent;
+    this.forkSequence = forkSequence;
+  }
+
   /** Entries must be added in the order of their sequence numbers. */
   public void addDayChange(long sequence, int newDay) {
-    entries.add(new Entry(sequence, newDay));
+    if (sequence > forkSequence) {
+      entries.add(new Entry(sequence, newDay));
+    }
   }
 
   public void addEndOfDay(long sequence) {
-    entries.add(new Entry(sequence, 0));
+    if (sequence > forkSequence) {
+      entries.add(new Entry(sequence, 0));
+    }
   }
 
   /** Declares that every entry through {@code sequence} has been added. */
@@ -71,7 +93,9 @@ public final class ControlLog {
   }
 
   private List<Entry> listDayChanges(long endSequence) {
-    return entries.stream()
+    List<Entry> inherited =
+        parent == null ? List.of() : parent.listDayChanges(Math.min(endSequence, forkSequence + 1));
+    return Stream.concat(inherited.stream(), entries.stream())
         .filter(entry -> !entry.isEndOfDay() && entry.sequence() < endSequence)
         .toList();
   }

@@ -1,5 +1,7 @@
 package dev.orderpipe.workload.check;
 
+import dev.orderpipe.protocol.partition.PartitionMap;
+import dev.orderpipe.protocol.partition.Split;
 import dev.orderpipe.workload.model.AccountSnapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,19 +19,18 @@ public final class FinalStateAudit {
   private final List<ControlLog> controls;
 
   /** By partition: the highest sequence number of a query. */
-  private final long[] lastSequences;
+  private final long[] lastSequences = new long[PartitionMap.MAX_PARTITION_COUNT];
 
   private int sweepSize = 1024;
 
   FinalStateAudit(ModelChecker model, List<ControlLog> controls) {
     this.model = model;
     this.controls = controls;
-    lastSequences = new long[controls.size()];
   }
 
   /** Takes the answer, given at {@code sequence}, to an account query. */
   public void checkAccount(int account, long sequence, AccountSnapshot snapshot) {
-    int partition = model.getPartitionIndex(account);
+    int partition = model.getPartitionIndex(account, sequence);
     lastSequences[partition] = Math.max(lastSequences[partition], sequence);
     deferredStates.add(new FinalState(account, sequence, snapshot));
     if (deferredStates.size() >= sweepSize) {
@@ -40,7 +41,10 @@ public final class FinalStateAudit {
 
   /** Checks the deferred states, or returns false if a control log is not yet known that far. */
   public boolean tryFinishAudit() {
-    for (int partition = 0; partition < lastSequences.length; partition++) {
+    for (Split split : model.getMap().getSplits()) {
+      lastSequences[split.parent()] = Math.max(lastSequences[split.parent()], split.forkSequence());
+    }
+    for (int partition = 0; partition < model.getMap().getPartitionCount(); partition++) {
       if (controls.get(partition).getKnownSequence() < lastSequences[partition]) {
         return false;
       }

@@ -2,8 +2,10 @@ package dev.orderpipe.workload.check;
 
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.protocol.Outcome;
-import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.partition.PartitionMap;
+import dev.orderpipe.protocol.partition.Split;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.workload.check.PromiseViolationException.Kind;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.generator.RequestDays;
@@ -13,7 +15,7 @@ import dev.orderpipe.workload.history.AnswerCounts;
 import dev.orderpipe.workload.history.History;
 import dev.orderpipe.workload.model.AccountSnapshot;
 import dev.orderpipe.workload.model.BrokerModel;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
@@ -42,12 +44,13 @@ public final class HistoryChecker {
   private final List<ControlLog> controls;
   private final DecisionLookup lostDecisions;
 
-  private final UnservedDayChecker[] unservedDays;
+  private final List<UnservedDayChecker> unservedDays = new ArrayList<>();
   private final GeneratedRequest request;
   private final Answer answer = new Answer();
   private final AnswerCounts counts = new AnswerCounts();
   private final LongConsumer sortedDecisionChecker = this::checkSortedDecision;
-  private final SequenceSorter[] sorters;
+  private final List<SequenceSorter> sorters = new ArrayList<>();
+  private final int sorterCapacity;
   private final ModelChecker model;
   private final RetryChecker retries;
   private final GatewayOrderChecker gatewayOrder;
@@ -61,13 +64,14 @@ public final class HistoryChecker {
 
   private boolean usesExecutors;
   private boolean usesModel = true;
+  private int drainedPartition;
   private long collectedCount;
   private long nextNumber;
   private long reservedCountAtBarrier;
   private long nextNumberAtBarrier;
   private long lastReservedCount;
 
-  /** {@code controls} has one log per partition. */
+  /** {@code controls} has one log per partition, and grows before each {@link #updateMap}. */
   public HistoryChecker(
       Workload workload,
       RequestDays days,
@@ -77,30 +81,46 @@ public final class HistoryChecker {
       DecisionLookup lostDecisions) {
     this.days = days;
     this.controls = controls;
-    unservedDays =
-        controls.stream().map(UnservedDayChecker::new).toArray(UnservedDayChecker[]::new);
+
     this.lostDecisions = lostDecisions;
     this.history = history;
     long requestCount = history.getRequestCount();
     request = new GeneratedRequest(workload);
-    sorters = new SequenceSorter[rules.partitionCount()];
-    int sorterCapacity = (int) Math.min(requestCount, MAX_INITIAL_SORTER_CAPACITY) / sorters.length;
-    Arrays.setAll(sorters, _ -> new SequenceSorter(Math.max(1, sorterCapacity)));
+    sorterCapacity =
+        (int) Math.min(requestCount, MAX_INITIAL_SORTER_CAPACITY) / rules.partitionCount();
     model = new ModelChecker(workload, days, rules, controls);
     retries = new RetryChecker(workload.getRepeatableCount(requestCount));
-    gatewayOrder = new GatewayOrderChecker(workload.getGateways(), sorters.length);
+    gatewayOrder = new GatewayOrderChecker(workload.getGateways());
     refusals = new RefusalSample(workload.getSeed(), requestCount);
+    while (sorters.size() < rules.partitionCount()) {
+      addPartition();
+    }
+  }
+
+  /** Adds the splits of {@code map}. Each must be known before a later answer is checked. */
+  public void updateMap(PartitionMap map) {
+    for (int version = model.getMap().getVersion(); version < map.getVersion(); version++) {
+      Split split = map.getSplits().get(version);
+      model.addSplit(split, controls.get(split.child()));
+      addPartition();
+      sorters.getLast().startAfter(split.forkSequence());
+    }
   }
 
   /** Takes the answer, given at {@code sequence}, to an account query. */
   public void setInitialState(int account, long sequence, AccountSnapshot state) {
-    sorters[model.getPartitionIndex(account)].startAfter(sequence);
+    sorters.get(model.getPartitionIndex(account, sequence)).startAfter(sequence);
     model.setInitialState(account, sequence, state);
   }
 
-  /** Returns the model of {@code partition}, to which the caller applies a setup before the run. */
-  public BrokerModel getRules(int partition) {
-    return model.getRules(partition);
+  /** Returns the models of all partitions, to which the caller applies a setup before the run. */
+  public List<BrokerModel> listRules() {
+    return model.listRules();
+  }
+
+  /** Returns the one of {@link #listRules} that owns {@code account}. */
+  public BrokerModel getRules(long account) {
+    return model.getRules(account);
   }
 
   /** Moves the requests' values and the model to two executors, each with a single thread. */
@@ -190,11 +210,17 @@ public final class HistoryChecker {
   public CheckSummary finishCheck() {
     Invariants.check(history.isComplete(), "every request has an answer");
     retries.checkEveryDuplicateHasOriginal();
-    Arrays.stream(unservedDays).forEach(UnservedDayChecker::checkAnswers);
+    unservedDays.forEach(UnservedDayChecker::checkAnswers);
     if (counts.getDecidedCount() == 0) {
       throw new PromiseViolationException(Kind.EMPTY_HISTORY, "no request was decided");
     }
     return new CheckSummary(counts, model.getUncheckedCount());
+  }
+
+  private void addPartition() {
+    unservedDays.add(new UnservedDayChecker(controls.get(sorters.size())));
+    sorters.add(new SequenceSorter(Math.max(1, sorterCapacity)));
+    gatewayOrder.addPartition();
   }
 
   private void checkAnswer() {
@@ -217,10 +243,23 @@ public final class HistoryChecker {
     int partition = getPartition();
     gatewayOrder.checkDecision(partition, request, answer);
     if (!answer.isDuplicate()) {
-      unservedDays[partition].addDecision(nextNumber, answer.getSequence());
+      unservedDays.get(partition).addDecision(nextNumber, answer.getSequence());
     }
     if (!answer.isRecorded() || retries.recordDecision(request, answer)) {
-      sorters[partition].addDecision(nextNumber, answer.getSequence());
+      sorters.get(partition).addDecision(nextNumber, answer.getSequence());
+      extendAncestors(partition);
+    }
+  }
+
+  /**
+   * A child's decision follows all of its parent's through the fork, so those are checked first.
+   */
+  private void extendAncestors(int partition) {
+    PartitionMap map = model.getMap();
+    for (int child = partition; child >= map.getInitialCount(); ) {
+      Split split = map.getSplits().get(child - map.getInitialCount());
+      sorters.get(split.parent()).extendTo(split.forkSequence());
+      child = split.parent();
     }
   }
 
@@ -232,13 +271,15 @@ public final class HistoryChecker {
     }
     int day = days.getTradingDay(request);
     int partition = getPartition();
-    unservedDays[partition].addAnswer(
-        new UnservedDayChecker.UnservedAnswer(
-            nextNumber,
-            answer.getReason(),
-            day,
-            sorters[partition].getDrainedSequence(),
-            lastReservedCount));
+    unservedDays
+        .get(partition)
+        .addAnswer(
+            new UnservedDayChecker.UnservedAnswer(
+                nextNumber,
+                answer.getReason(),
+                day,
+                sorters.get(partition).getDrainedSequence(),
+                lastReservedCount));
     if (answer.getReason() == Reason.DAY_EXPIRED
         && answer.isResubmitted()
         && !retries.hasDecision(request)) {
@@ -253,14 +294,15 @@ public final class HistoryChecker {
   /** Returns false if a barrier waits for a control log. */
   private boolean passDueBarriers() {
     while (nextNumber >= reservedCountAtBarrier && history.getReleasedCount() < nextNumber) {
-      for (int partition = 0; partition < sorters.length; partition++) {
-        if (controls.get(partition).getKnownSequence() < sorters[partition].getBarrierSequence()) {
+      for (int partition = 0; partition < sorters.size(); partition++) {
+        if (controls.get(partition).getKnownSequence()
+            < sorters.get(partition).getBarrierSequence()) {
           return false;
         }
       }
       reservedCountAtBarrier = lastReservedCount;
-      for (SequenceSorter sorter : sorters) {
-        sorter.drainToBarrier(sortedDecisionChecker);
+      for (drainedPartition = 0; drainedPartition < sorters.size(); drainedPartition++) {
+        sorters.get(drainedPartition).drainToBarrier(sortedDecisionChecker);
       }
       history.releaseNumbers(nextNumberAtBarrier);
       nextNumberAtBarrier = nextNumber;
@@ -274,11 +316,27 @@ public final class HistoryChecker {
       retries.checkUnrecordedRejection(request.moveTo(number), answer);
     }
     if (answer.getReason() != Reason.ID_CONFLICT && usesModel) {
-      model.checkDecision(number, answer);
+      model.checkDecision(drainedPartition, number, answer);
     }
   }
 
+  /** Returns the partition that gave the answer, which must have owned the account then. */
   private int getPartition() {
-    return sorters.length == 1 ? 0 : Partitions.getPartition(request.getAccount(), sorters.length);
+    int reported = answer.getPartition();
+    boolean isReported = reported != Answer.UNKNOWN_PARTITION;
+    boolean hasSequence = answer.getReason().hasSequence();
+    if (isReported && (!hasSequence || request.getType() == RecordType.REFERENCE_PRICE)) {
+      return reported;
+    }
+    PartitionMap map = model.getMap();
+    int owner = map.getPartition(request.getAccount());
+    int expected = hasSequence ? map.getLoggingPartition(owner, answer.getSequence()) : owner;
+    if (isReported && reported != expected) {
+      throw new PromiseViolationException(
+          Kind.WRONG_DECISION,
+          "%s got %s from partition %d, expected %d"
+              .formatted(request, answer, reported, expected));
+    }
+    return expected;
   }
 }

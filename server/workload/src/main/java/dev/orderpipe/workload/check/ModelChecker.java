@@ -1,8 +1,9 @@
 package dev.orderpipe.workload.check;
 
 import dev.orderpipe.protocol.AccountIds;
-import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.partition.PartitionMap;
+import dev.orderpipe.protocol.partition.Split;
 import dev.orderpipe.workload.RequestValues;
 import dev.orderpipe.workload.check.PromiseViolationException.Kind;
 import dev.orderpipe.workload.generator.GeneratedRequest;
@@ -28,8 +29,13 @@ final class ModelChecker {
   private final Range accountRange;
   private final BitSet fundedAccounts = new BitSet();
   private final ModelAccount[] accounts;
-  private final PartitionModel[] partitions;
+
   private final CheckPipeline decisions;
+
+  /** The model's thread reads it too. */
+  private volatile PartitionModel[] partitions;
+
+  private PartitionMap map;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching loads.
   private long prefetchSink;
@@ -39,6 +45,7 @@ final class ModelChecker {
     accounts = new ModelAccount[accountRange.getCount()];
     this.workload = workload;
     decisions = new CheckPipeline(workload, days, this::checkDecisions);
+    map = PartitionMap.createUnsplit(rules.partitionCount());
     partitions = new PartitionModel[rules.partitionCount()];
     boolean seesAllAccounts =
         accountRange.getCount() >= rules.accountCount() && !workload.getTraffic().isBrokerage();
@@ -53,17 +60,35 @@ final class ModelChecker {
         accounts,
         index -> {
           long id = workload.getAccountId(accountRange.first() + index);
-          return getPartition(id).getRules().getAccount(id);
+          return getRules(id).getAccount(id);
         });
+  }
+
+  PartitionMap getMap() {
+    return map;
+  }
+
+  void addSplit(Split split, ControlLog controls) {
+    PartitionModel[] extended = Arrays.copyOf(partitions, split.child() + 1);
+    extended[split.child()] = extended[split.parent()].createChild(split, controls);
+    partitions = extended;
+    map = map.withSplit(split);
   }
 
   void setInitialState(int account, long sequence, AccountSnapshot state) {
     fundedAccounts.set(account, state.balance() != 0);
-    partitions[getPartitionIndex(account)].addAccount(getAccount(account), sequence, state);
+    getOwner(workload.getAccountId(account)).addAccount(getAccount(account), sequence, state);
   }
 
-  BrokerModel getRules(int partition) {
-    return partitions[partition].getRules();
+  /** Returns the model that owns {@code account} before the run. */
+  BrokerModel getRules(long account) {
+    return getOwner(account).getRules();
+  }
+
+  /** Returns the model of each partition before the run. */
+  List<BrokerModel> listRules() {
+    Arrays.stream(partitions).forEach(partition -> partition.applyForksBefore(Long.MAX_VALUE));
+    return Arrays.stream(partitions).map(PartitionModel::getRules).toList();
   }
 
   PartitionLimits getLimits(int partition) {
@@ -75,8 +100,8 @@ final class ModelChecker {
   }
 
   /** A wrong decision throws from this or a later call, at the latest {@link #awaitDecisions}. */
-  void checkDecision(long number, Answer answer) {
-    decisions.addDecision(number, answer);
+  void checkDecision(int partition, long number, Answer answer) {
+    decisions.addDecision(partition, number, answer);
   }
 
   void awaitDecisions() {
@@ -85,11 +110,11 @@ final class ModelChecker {
 
   /** Returns whether no control entry can lie between the model's state and {@code sequence}. */
   boolean isCurrentAt(int account, long sequence) {
-    return partitions[getPartitionIndex(account)].isCurrentAt(sequence);
+    return partitions[getPartitionIndex(account, sequence)].isCurrentAt(sequence);
   }
 
   void checkFinalState(int account, long sequence, AccountSnapshot state) {
-    partitions[getPartitionIndex(account)].applyControlsBefore(sequence);
+    partitions[getPartitionIndex(account, sequence)].applyControlsBefore(sequence);
     AccountSnapshot expected = getAccount(account).getSnapshot();
     if (!state.equals(expected)) {
       throw new PromiseViolationException(
@@ -103,8 +128,10 @@ final class ModelChecker {
     }
   }
 
-  int getPartitionIndex(int accountNumber) {
-    return Partitions.getPartition(workload.getAccountId(accountNumber), partitions.length);
+  /** Returns the partition that owned the account at {@code sequence}. */
+  int getPartitionIndex(int accountNumber, long sequence) {
+    return map.getLoggingPartition(
+        map.getPartition(workload.getAccountId(accountNumber)), sequence);
   }
 
   long getUncheckedCount() {
@@ -120,7 +147,8 @@ final class ModelChecker {
         ModelAccount account =
             getAccount(Math.max(batch[index].accountNumber, accountRange.first()));
         RequestValues values = batch[index].values;
-        prefetchSink += getPartition(values.account).getRules().prefetchState(values, account);
+        prefetchSink +=
+            partitions[batch[index].partition].getRules().prefetchState(values, account);
       }
       for (int index = start; index < end; index++) {
         checkDecision(batch[index]);
@@ -131,12 +159,11 @@ final class ModelChecker {
   private void checkDecision(CheckPipeline.Decision decision) {
     int accountNumber = decision.accountNumber;
     Reason expected =
-        getPartition(decision.values.account)
-            .applyRequest(
-                decision.values,
-                accountNumber == 0 ? null : getAccount(accountNumber),
-                fundedAccounts.get(accountNumber),
-                decision.reason);
+        partitions[decision.partition].applyRequest(
+            decision.values,
+            accountNumber == 0 ? null : getAccount(accountNumber),
+            fundedAccounts.get(accountNumber),
+            decision.reason);
     if (decision.reason != expected) {
       throw new PromiseViolationException(
           Kind.WRONG_DECISION,
@@ -153,7 +180,9 @@ final class ModelChecker {
     return accounts[(int) (account - accountRange.first())];
   }
 
-  private PartitionModel getPartition(long account) {
-    return partitions[Partitions.getPartition(account, partitions.length)];
+  private PartitionModel getOwner(long account) {
+    PartitionModel owner = partitions[map.getPartition(account)];
+    owner.applyForksBefore(Long.MAX_VALUE);
+    return owner;
   }
 }

@@ -27,6 +27,9 @@ final class PartitionLimits {
 
   private long fundedAccountCount;
 
+  /** The open orders that went to other partitions in splits, and may not be swept yet. */
+  private long movedOrderCount;
+
   // The IDs that this run has recorded.
   private long undatedIdCount;
   private long datedIdCount;
@@ -35,6 +38,20 @@ final class PartitionLimits {
     this.rules = rules;
     this.seesAllAccounts = seesAllAccounts;
     openOrderLimit = new LimitRange(rules.maxOpenOrders());
+  }
+
+  /** Returns the limits of a child, which {@link #recordFork} completes. */
+  PartitionLimits createChild() {
+    return new PartitionLimits(rules, seesAllAccounts);
+  }
+
+  /** The two counts are the open orders that each side owns at the fork. */
+  void recordFork(PartitionLimits child, long parentOrderCount, long childOrderCount) {
+    child.fundedAccountCount = fundedAccountCount;
+    child.undatedIdCount = undatedIdCount;
+    child.datedIdCount = datedIdCount;
+    child.movedOrderCount = movedOrderCount + parentOrderCount;
+    movedOrderCount += childOrderCount;
   }
 
   void setMemoryLimit(long maxOpenOrders) {
@@ -70,7 +87,7 @@ final class PartitionLimits {
     if (openOrderCount >= openOrderLimit.getHighest()) {
       return State.FULL;
     }
-    return seesAllAccounts && openOrderCount < openOrderLimit.getLowest()
+    return seesAllAccounts && openOrderCount + movedOrderCount < openOrderLimit.getLowest()
         ? State.FREE
         : State.UNKNOWN;
   }

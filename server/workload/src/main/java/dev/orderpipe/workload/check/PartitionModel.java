@@ -2,6 +2,8 @@ package dev.orderpipe.workload.check;
 
 import dev.orderpipe.client.Request;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.partition.HashRange;
+import dev.orderpipe.protocol.partition.Split;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RequestVariants;
 import dev.orderpipe.protocol.record.TimeInForce;
@@ -10,24 +12,62 @@ import dev.orderpipe.workload.model.AccountSnapshot;
 import dev.orderpipe.workload.model.BrokerModel;
 import dev.orderpipe.workload.model.ModelAccount;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link BrokerModel} beside the dates and limits of one partition, as a client can know them.
  */
 final class PartitionModel {
-  private final BrokerModel rules = new BrokerModel();
-  private final KeySet recordedUndatedOrders = new KeySet();
+  private record Fork(Split split, PartitionModel parent, PartitionModel child) {}
+
+  /** Shared with the children, like the index of requests that it stands for. */
+  private final KeySet recordedUndatedOrders;
+
+  /** The children that have not got their state yet, oldest first. Another thread adds them. */
+  private final Queue<Fork> pendingForks = new ConcurrentLinkedQueue<>();
+
   private final ControlLog controls;
   private final PartitionLimits limits;
+  private BrokerModel rules = new BrokerModel();
+
+  /** Null once this has its state. */
+  private @Nullable Fork pendingOrigin;
+
   private int nextControlIndex;
   private int currentDay;
   private long uncheckedCount;
 
   PartitionModel(long accountCount, ControlLog controls, PartitionLimits limits) {
+    this(controls, limits, new KeySet());
     rules.addNumberedAccounts(accountCount);
+  }
+
+  private PartitionModel(
+      ControlLog controls, PartitionLimits limits, KeySet recordedUndatedOrders) {
     this.controls = controls;
     this.limits = limits;
+    this.recordedUndatedOrders = recordedUndatedOrders;
+  }
+
+  /** Returns a model that gets its state when either side passes the fork. */
+  PartitionModel createChild(Split split, ControlLog childControls) {
+    PartitionModel child =
+        new PartitionModel(childControls, limits.createChild(), recordedUndatedOrders);
+    child.pendingOrigin = new Fork(split, this, child);
+    pendingForks.add(child.pendingOrigin);
+    return child;
+  }
+
+  /** Applies the splits of this partition and its ancestors that precede {@code sequence}. */
+  void applyForksBefore(long sequence) {
+    if (pendingOrigin != null) {
+      pendingOrigin.parent.applyForksBefore(pendingOrigin.split.forkSequence() + 1);
+    }
+    while (hasForkBefore(sequence)) {
+      applyFork(pendingForks.remove());
+    }
   }
 
   BrokerModel getRules() {
@@ -53,11 +93,14 @@ final class PartitionModel {
 
   /** Returns whether the accounts' present states are also those at {@code sequence}. */
   boolean isCurrentAt(long sequence) {
-    return sequence <= controls.getKnownSequence()
+    return pendingOrigin == null
+        && !hasForkBefore(sequence)
+        && sequence <= controls.getKnownSequence()
         && sequence < controls.getSequence(nextControlIndex);
   }
 
   void applyControlsBefore(long sequence) {
+    applyForksBefore(sequence);
     while (controls.getSequence(nextControlIndex) < sequence) {
       ControlLog.Entry entry = controls.getEntry(nextControlIndex++);
       if (entry.isEndOfDay()) {
@@ -113,6 +156,25 @@ final class PartitionModel {
     return type == RecordType.ORDER
         ? applyOrder(values, account, answer)
         : rules.applyRequest(values, account, Reason.OK);
+  }
+
+  private boolean hasForkBefore(long sequence) {
+    Fork fork = pendingForks.peek();
+    return fork != null && fork.split.forkSequence() < sequence;
+  }
+
+  private void applyFork(Fork fork) {
+    long forkSequence = fork.split.forkSequence();
+    applyControlsBefore(forkSequence + 1);
+    PartitionModel child = fork.child;
+    child.pendingOrigin = null;
+    child.rules =
+        rules.splitOff(new HashRange(fork.split.boundaryHash(), HashRange.ALL.lastHash()));
+    child.currentDay = currentDay;
+    while (child.controls.getSequence(child.nextControlIndex) <= forkSequence) {
+      child.nextControlIndex++;
+    }
+    limits.recordFork(child.limits, rules.getOpenOrderCount(), child.rules.getOpenOrderCount());
   }
 
   /** The cluster cannot exclude that an unknown order ID is that of a dropped date's open order. */

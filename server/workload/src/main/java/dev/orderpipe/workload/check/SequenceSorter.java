@@ -31,6 +31,14 @@ final class SequenceSorter {
     drainedSequence = highestSequence;
   }
 
+  /** Declares that {@code sequence} precedes the decisions added so far, in some partition. */
+  void extendTo(long sequence) {
+    while (sequence - drainedSequence > entries.length && entries.length < MAX_CAPACITY) {
+      doubleCapacity();
+    }
+    highestSequence = Math.max(highestSequence, sequence);
+  }
+
   long getDrainedSequence() {
     return drainedSequence;
   }

@@ -5,6 +5,10 @@ import java.util.Objects;
 
 /** The final answer to one generated request, packed into two words. Reusable. */
 public final class Answer {
+  /** The partition of an answer whose source does not tell it. */
+  public static final int UNKNOWN_PARTITION = -1;
+
+  private static final int TIME_SHIFT = 16;
   private static final long DUPLICATE_BIT = 1 << 8;
   private static final long RESUBMITTED_BIT = 1 << 9;
   private static final int SEQUENCE_SHIFT = 10;
@@ -12,7 +16,8 @@ public final class Answer {
   /** Sequence number, flags and reason code. Never 0 once set. */
   long resultWord;
 
-  long timeMicros;
+  private long timeMicros;
+  private int partition = UNKNOWN_PARTITION;
 
   /**
    * Sets what the gateway returned.
@@ -20,11 +25,18 @@ public final class Answer {
    * @param resubmitted whether an earlier attempt of this request had an unknown outcome
    */
   public Answer setResult(Reason reason, long sequence, boolean duplicate, boolean resubmitted) {
+    partition = UNKNOWN_PARTITION;
     resultWord =
         (sequence << SEQUENCE_SHIFT)
             | (resubmitted ? RESUBMITTED_BIT : 0)
             | (duplicate ? DUPLICATE_BIT : 0)
             | Byte.toUnsignedLong(reason.code());
+    return this;
+  }
+
+  /** Sets {@link dev.orderpipe.client.Result#getPartition}. Call it after {@link #setResult}. */
+  public Answer setPartition(int partition) {
+    this.partition = partition;
     return this;
   }
 
@@ -61,6 +73,19 @@ public final class Answer {
 
   public boolean isResubmitted() {
     return (resultWord & RESUBMITTED_BIT) != 0;
+  }
+
+  public int getPartition() {
+    return partition;
+  }
+
+  long getTimeWord() {
+    return timeMicros << TIME_SHIFT | (char) partition;
+  }
+
+  void setTimeWord(long word) {
+    timeMicros = word >> TIME_SHIFT;
+    partition = (short) word;
   }
 
   public long getTimeNs() {

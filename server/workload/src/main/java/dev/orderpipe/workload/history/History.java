@@ -51,7 +51,7 @@ public final class History {
 
   public void recordAnswer(long number, Answer answer) {
     int index = getIndex(number);
-    words.setPlain(index + 1, answer.timeMicros);
+    words.setPlain(index + 1, answer.getTimeWord());
     words.setRelease(index, answer.resultWord);
   }
 
@@ -86,7 +86,7 @@ public final class History {
   public void readAnswer(long number, Answer target) {
     int index = getIndex(number);
     target.resultWord = words.getPlain(index);
-    target.timeMicros = words.getPlain(index + 1);
+    target.setTimeWord(words.getPlain(index + 1));
   }
 
   /** Frees the entries below {@code count} for reuse. */

@@ -3,13 +3,13 @@ package dev.orderpipe.workload.load;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Flags;
-import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.AccountType;
 import dev.orderpipe.protocol.record.InstrumentStatus;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.workload.RequestValues;
+import dev.orderpipe.workload.check.HistoryChecker;
 import dev.orderpipe.workload.generator.Brokerage;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.generator.Range;
@@ -19,7 +19,6 @@ import dev.orderpipe.workload.model.ModelLimits;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -39,15 +38,14 @@ public final class BrokerageSetup {
   private final RequestValues values = new RequestValues();
   private final Brokerage brokerage;
   private final RequestFactory factory;
-  private final int partitionCount;
 
   /** By account, the index of its first request, and finally the number of requests. */
   private final int[] firstIndexes;
 
-  public BrokerageSetup(Brokerage brokerage, RequestFactory factory, int partitionCount) {
+  public BrokerageSetup(Brokerage brokerage, RequestFactory factory) {
     this.brokerage = brokerage;
     this.factory = factory;
-    this.partitionCount = partitionCount;
+
     Range accounts = brokerage.getAccounts();
     firstIndexes = new int[accounts.getCount() + 1];
     for (int index = 0; index < accounts.getCount(); index++) {
@@ -126,14 +124,13 @@ public final class BrokerageSetup {
   }
 
   /** Applies the whole setup to the model of each partition, apart from the unreachable limits. */
-  void applyTo(IntFunction<BrokerModel> models) {
+  void applyTo(HistoryChecker checker) {
     for (int index = 0; index < getRequestCount(); index++) {
-      BrokerModel model =
-          models.apply(Partitions.getPartition(selectValues(index).account, partitionCount));
+      BrokerModel model = checker.getRules(selectValues(index).account);
       model.applyRequest(values, model.getAccount(values.account), Reason.OK);
     }
-    for (int partition = 0; partition < partitionCount; partition++) {
-      ModelControls controls = models.apply(partition).getControls();
+    for (BrokerModel model : checker.listRules()) {
+      ModelControls controls = model.getControls();
       for (Brokerage.Instrument instrument : brokerage.getInstruments()) {
         controls.listInstrument(
             instrument.symbol(),
@@ -182,9 +179,7 @@ public final class BrokerageSetup {
     return values;
   }
 
-  private void passToPartitions(Request content, Consumer<Request> sink) {
-    for (int partition = 0; partition < partitionCount; partition++) {
-      sink.accept(content.setPartition(partition));
-    }
+  private static void passToPartitions(Request content, Consumer<Request> sink) {
+    sink.accept(content.setAllPartitions());
   }
 }

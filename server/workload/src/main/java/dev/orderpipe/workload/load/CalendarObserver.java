@@ -2,37 +2,59 @@ package dev.orderpipe.workload.load;
 
 import dev.orderpipe.client.Gateway;
 import dev.orderpipe.client.TradingCalendar;
+import dev.orderpipe.protocol.partition.PartitionMap;
 import dev.orderpipe.workload.check.ControlLog;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Derives each partition's {@link ControlLog} from the calendars that gateways receive. */
 final class CalendarObserver {
   private static final int UNKNOWN_COUNT = -1;
 
   private static final class Partition {
-    final ControlLog controls = new ControlLog();
+    final ControlLog controls;
     long daySequence;
     int endOfDayCount = UNKNOWN_COUNT;
+
+    Partition(ControlLog controls) {
+      this.controls = controls;
+    }
   }
 
-  private final List<Partition> partitions;
+  private final List<Partition> partitions = new ArrayList<>();
+  private final List<ControlLog> controlLogs = new ArrayList<>();
 
-  CalendarObserver(int partitionCount) {
-    partitions = Stream.generate(Partition::new).limit(partitionCount).toList();
+  CalendarObserver(PartitionMap map) {
+    updateMap(map);
   }
 
+  /** Returns a view, which grows with {@link #updateMap}. */
   List<ControlLog> getControlLogs() {
-    return partitions.stream().map(partition -> partition.controls).toList();
+    return Collections.unmodifiableList(controlLogs);
+  }
+
+  void updateMap(PartitionMap map) {
+    while (partitions.size() < map.getPartitionCount()) {
+      ControlLog controls =
+          map.findOrigin(partitions.size())
+              .map(split -> new ControlLog(controlLogs.get(split.parent()), split.forkSequence()))
+              .orElseGet(ControlLog::new);
+      controlLogs.add(controls);
+      partitions.add(new Partition(controls));
+    }
   }
 
   /** {@code gateway} may belong to another thread. */
   void observeCalendars(Gateway gateway) throws IOException {
-    for (int index = 0; index < partitions.size(); index++) {
+    PartitionMap map = gateway.getPartitionMap();
+    updateMap(map);
+    for (int index = 0; index < map.getPartitionCount(); index++) {
       long sequence = gateway.getCalendarSequence(index);
       TradingCalendar calendar = gateway.getCalendar(index);
-      if (calendar != null) {
+      // Until its first status, a child has the calendar of its parent.
+      if (calendar != null && sequence >= map.getFirstSequence(index)) {
         observeCalendar(index, calendar, sequence);
       }
     }

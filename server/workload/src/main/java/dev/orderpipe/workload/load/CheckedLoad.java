@@ -6,6 +6,7 @@ import dev.orderpipe.client.Result;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.partition.PartitionMap;
 import dev.orderpipe.workload.check.ClusterRules;
 import dev.orderpipe.workload.check.ControlLog;
 import dev.orderpipe.workload.check.DecisionLookup;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a run to its checker: the requests before and after it, and the answers during it. */
@@ -49,15 +51,19 @@ final class CheckedLoad {
 
   private final GeneratedRequest timedRequest;
   private final RequestFactory factory;
+  private final Supplier<PartitionMap> maps;
   private final HistoryChecker.AnswerListener latencyListener = this::recordLatency;
 
+  /** {@code maps} returns the newest map of all gateways, whose partitions {@code controls} has. */
   CheckedLoad(
       LoadState state,
       ClusterConfig config,
       LatencyRecorder latencies,
+      Supplier<PartitionMap> maps,
       List<ControlLog> controls,
       DecisionLookup lostDecisions) {
     this.state = state;
+    this.maps = maps;
     this.latencies = latencies;
     coldLatencies = state.workload().getColdGatewayId() == 0 ? null : latencies.createEmptyCopy();
     timedRequest = new GeneratedRequest(state.workload());
@@ -68,10 +74,13 @@ final class CheckedLoad {
     factory = new RequestFactory(state.workload(), state.days());
     ClusterRules rules =
         new ClusterRules(
-            config.getPartitionCount(), config.accountCount(), config.limits().maxOpenOrders());
+            config.getPartitionMap().getInitialCount(),
+            config.accountCount(),
+            config.limits().maxOpenOrders());
     checker =
         new HistoryChecker(
             state.workload(), state.days(), state.history(), rules, controls, lostDecisions);
+    checker.updateMap(config.getPartitionMap());
     finalStates = checker.createFinalAudit();
   }
 
@@ -103,8 +112,10 @@ final class CheckedLoad {
         sendPerAccount(
             gateways,
             factory::createAccountQuery,
-            (result, account) ->
-                checker.setInitialState(account, result.getSequence(), toSnapshot(result))));
+            (result, account) -> {
+              checker.updateMap(maps.get());
+              checker.setInitialState(account, result.getSequence(), toSnapshot(result));
+            }));
   }
 
   /**
@@ -113,8 +124,13 @@ final class CheckedLoad {
    */
   int checkAnswers(GatewayGroup gateways) {
     int count = checker.collectAnswers(latencyListener);
-    for (int partition = 0; count > 0 && partition < gateways.getPartitionCount(); partition++) {
-      observeLimits(gateways.getFirstGateway(), partition);
+    if (count > 0) {
+      Gateway gateway = gateways.getFirstGateway();
+      int partitionCount = gateway.getPartitionCount();
+      checker.updateMap(maps.get());
+      for (int partition = 0; partition < partitionCount; partition++) {
+        observeLimits(gateway, partition);
+      }
     }
     if (!defersCheck || checker.hasCollectedAllAnswers()) {
       checker.checkCollectedAnswers();
@@ -140,6 +156,7 @@ final class CheckedLoad {
             factory::createAccountQuery,
             (result, account) -> {
               if (checker.usesModel()) {
+                checker.updateMap(maps.get());
                 finalStates.checkAccount(account, result.getSequence(), toSnapshot(result));
               }
             }));
@@ -175,8 +192,8 @@ final class CheckedLoad {
     if (brokerage == null) {
       return sendPerAccount(gateways, factory::createFunding, CheckedLoad::checkFunding);
     }
-    BrokerageSetup setup = new BrokerageSetup(brokerage, factory, gateways.getPartitionCount());
-    setup.applyTo(checker::getRules);
+    BrokerageSetup setup = new BrokerageSetup(brokerage, factory);
+    setup.applyTo(checker);
     return new BulkRequests(
         gateways,
         setup::getRequestCount,

@@ -34,7 +34,8 @@ public final class LoadAgent implements Agent {
 
   /**
    * @param accesses those of the gateways from 1, in order
-   * @param controls one per partition, which the caller extends as entries are committed
+   * @param controls one per partition, which the caller extends as entries are committed. It adds a
+   *     child's when its split is committed.
    */
   public LoadAgent(
       Environment environment,
@@ -53,6 +54,7 @@ public final class LoadAgent implements Agent {
             state,
             config,
             new LatencyRecorder(plan.warmUpSeconds(), plan.timeout(), _ -> {}),
+            gateways::getPartitionMap,
             controls,
             lostDecisions);
     steps.addAll(load.createSetup(gateways));

@@ -8,6 +8,7 @@ import dev.orderpipe.io.system.SystemClock;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.protocol.partition.PartitionMap;
 import dev.orderpipe.workload.check.DecisionLookup;
 import dev.orderpipe.workload.check.PromiseViolationException;
 import dev.orderpipe.workload.latency.LatencyRecorder;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -90,12 +92,18 @@ public final class LoadRun {
    */
   public LoadResult execute() throws IOException {
     ClusterConfig config = directory.readConfig();
-    CalendarObserver calendars = new CalendarObserver(config.getPartitionCount());
+    CalendarObserver calendars = new CalendarObserver(config.getPartitionMap());
     CheckedLoad load =
-        new CheckedLoad(state, config, latencies, calendars.getControlLogs(), DecisionLookup.NONE);
+        new CheckedLoad(
+            state,
+            config,
+            latencies,
+            () -> updateMap(calendars),
+            calendars.getControlLogs(),
+            DecisionLookup.NONE);
     try (ExecutorService valueThread = createThread("values");
         ExecutorService modelThread = createThread("model");
-        RunOperator operator = new RunOperator(directory, config, plan.timeout(), state)) {
+        RunOperator operator = new RunOperator(directory, plan.timeout(), state)) {
       load.useExecutors(valueThread, modelThread);
       checkPreconditions(load, operator);
       connectGateways();
@@ -221,6 +229,17 @@ public final class LoadRun {
           return state.history().isComplete();
         },
         calendars);
+  }
+
+  /** Passes the newest map of all gateways to {@code calendars}, and returns it. */
+  private PartitionMap updateMap(CalendarObserver calendars) {
+    PartitionMap newest =
+        loops.stream()
+            .map(loop -> loop.getGateways().getPartitionMap())
+            .max(Comparator.comparingInt(PartitionMap::getVersion))
+            .orElseThrow();
+    calendars.updateMap(newest);
+    return newest;
   }
 
   /** Takes the gateways in turn, because any one of them may be fenced or cut off. */

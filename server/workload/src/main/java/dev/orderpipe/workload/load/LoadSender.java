@@ -107,6 +107,7 @@ final class LoadSender implements RequestSource {
   public void onResult(long tag, Result result, long nowNs) {
     boolean isResubmitted = (tag & RESUBMITTED_BIT) != 0;
     answer.setResult(result.getReason(), result.getSequence(), result.isDuplicate(), isResubmitted);
+    answer.setPartition(result.getPartition());
     if (!result.getReason().isFromCluster()
         && (result.getOutcome() == Outcome.UNKNOWN || isResubmitted || isReconnecting)) {
       unknownRequests.addLong(tag | RESUBMITTED_BIT);

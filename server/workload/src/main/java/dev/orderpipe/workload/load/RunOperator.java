@@ -7,7 +7,6 @@ import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.workload.generator.Brokerage;
 import java.io.IOException;
@@ -25,21 +24,20 @@ final class RunOperator implements AutoCloseable {
 
   private final Queue<CompletableFuture<Result>> results = new ArrayDeque<>();
   private final ClusterDirectory directory;
-  private final int partitionCount;
+
   private final Duration timeout;
   private final @Nullable BrokerageSetup brokerageSetup;
   private @Nullable GatewayClient client;
 
-  RunOperator(ClusterDirectory directory, ClusterConfig config, Duration timeout, LoadState state) {
+  RunOperator(ClusterDirectory directory, Duration timeout, LoadState state) {
     this.directory = directory;
     this.timeout = timeout;
-    partitionCount = config.getPartitionCount();
+
     Brokerage brokerage = state.workload().getBrokerage();
     brokerageSetup =
         brokerage == null
             ? null
-            : new BrokerageSetup(
-                brokerage, new RequestFactory(state.workload(), state.days()), partitionCount);
+            : new BrokerageSetup(brokerage, new RequestFactory(state.workload(), state.days()));
   }
 
   GatewayClient connect() throws IOException {
@@ -72,7 +70,7 @@ final class RunOperator implements AutoCloseable {
 
   /** Does not wait for the results. */
   void submitEndOfDay() throws IOException {
-    for (int partition = 0; partition < partitionCount; partition++) {
+    for (int partition = 0; partition < connect().getPartitionCount(); partition++) {
       TradingCalendar calendar = connect().getCalendar(partition);
       int number = calendar == null ? 1 : calendar.getEndOfDayCount() + 1;
       submitCommand(

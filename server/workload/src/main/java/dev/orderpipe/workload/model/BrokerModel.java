@@ -2,10 +2,12 @@ package dev.orderpipe.workload.model;
 
 import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.partition.HashRange;
 import dev.orderpipe.protocol.record.AccountStatus;
 import dev.orderpipe.protocol.record.AccountType;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.workload.RequestValues;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -134,6 +136,33 @@ public final class BrokerModel {
         + account.openOrderCount
         + orders.prefetchOrder(request.orderKey)
         + (first == null || first.previousOfAccount == null ? 0 : 1);
+  }
+
+  /**
+   * Moves the accounts in {@code childRange} to the model of a new partition, and returns that. It
+   * has the same controls, except that the caller divides the firm's budget.
+   */
+  public BrokerModel splitOff(HashRange childRange) {
+    BrokerModel child = new BrokerModel();
+    child.numberedAccountCount = numberedAccountCount;
+    child.controls.inheritControls(controls);
+    child.orders.inheritFormerNames(orders);
+    child.orderRules.inheritDays(orderRules);
+    child.tradeRules.inheritFills(tradeRules);
+    for (ModelAccount account : List.copyOf(accounts.values())) {
+      if (childRange.containsAccount(account.id)) {
+        accounts.remove(account.id);
+        child.accounts.put(account.id, account);
+        earlierOrderCount -= account.earlierOrderCount;
+        child.earlierOrderCount += account.earlierOrderCount;
+        account.moveTo(child.controls);
+        for (ModelOrder order : account.listOpenOrders()) {
+          order.symbol = child.controls.getSymbol(order.symbol.name);
+          orders.moveOrder(order, child.orders);
+        }
+      }
+    }
+    return child;
   }
 
   public void changeDay(int newDay) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class ModelAccount {
   final long id;
   final ExposureTotal group;
-  private final ExposureTotal firm;
+  private ExposureTotal firm;
 
   boolean isOpened;
   boolean isCash;
@@ -96,6 +96,18 @@ public final class ModelAccount {
       positionsBySymbolIndex.put(symbol.index, position);
     }
     return position;
+  }
+
+  /** Makes this an account of the partition with {@code controls}. Its group moves with it. */
+  void moveTo(ModelControls controls) {
+    firm.addExposure(-exposure);
+    firm = controls.firmExposure;
+    firm.addExposure(exposure);
+    if (positionsBySymbolIndex != null) {
+      for (ModelPosition position : positionsBySymbolIndex.values()) {
+        position.symbol = controls.getSymbol(position.symbol.name);
+      }
+    }
   }
 
   boolean isAvailable(long amount) {

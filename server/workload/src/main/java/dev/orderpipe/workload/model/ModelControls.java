@@ -27,6 +27,13 @@ public final class ModelControls {
       return timeMicros >= startMicros && timeMicros - startMicros < WINDOW_MICROS ? count : 0;
     }
 
+    Window copy() {
+      Window copy = new Window();
+      copy.startMicros = startMicros;
+      copy.count = count;
+      return copy;
+    }
+
     void countRequest(long timeMicros) {
       count = getCount(timeMicros) + 1;
       startMicros = count == 1 ? timeMicros : startMicros;
@@ -117,6 +124,24 @@ public final class ModelControls {
 
   public int getMultiplier(String symbol) {
     return getSymbol(symbol).multiplier;
+  }
+
+  /** Takes the controls of the partition that this one is split from, except the firm's budget. */
+  void inheritControls(ModelControls parent) {
+    killedGateways.addAll(parent.killedGateways);
+    killedClients.addAll(parent.killedClients);
+    isFirmKilled = parent.isFirmKilled;
+    requiresConfirmation = parent.requiresConfirmation;
+    parent.symbols.forEach((name, symbol) -> symbols.put(name, symbol.copy()));
+    groups.putAll(parent.groups); // Only one of the two partitions uses each total.
+    parent.throttles.forEach(
+        (client, throttle) ->
+            throttles.put(client, new Throttle(throttle.ordersPerSecond, throttle.window.copy())));
+    duplicateWindows.putAll(parent.duplicateWindows);
+    firmLimits = parent.firmLimits;
+    maxPriceAgeMicros = parent.maxPriceAgeMicros;
+    hasInstruments = parent.hasInstruments;
+    assumedDuplicate = parent.assumedDuplicate;
   }
 
   ModelSymbol getSymbol(String name) {

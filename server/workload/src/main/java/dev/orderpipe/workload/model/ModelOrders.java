@@ -6,6 +6,7 @@ import dev.orderpipe.protocol.record.TimeInForce;
 import dev.orderpipe.workload.RequestValues;
 import dev.orderpipe.workload.model.ModelOrder.Name;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -118,12 +119,7 @@ final class ModelOrders {
   /** Opens the result of {@link #prepareOrder}. */
   void openOrder(ModelOrder order) {
     firstUnusedOrder = order.nextInBucket;
-    if (++size > buckets.length / 8) {
-      List<ModelOrder> orders = listOrders();
-      buckets = new ModelOrder[2 * buckets.length];
-      orders.forEach(this::addToBucket);
-    }
-    addToBucket(order);
+    addOrder(order);
     ModelAccount account = order.account;
     order.previousOfAccount = null;
     order.nextOfAccount = account.firstOrder;
@@ -189,6 +185,23 @@ final class ModelOrders {
     closeIfFilled(order);
   }
 
+  void inheritFormerNames(ModelOrders parent) {
+    formerNames.putAll(parent.formerNames);
+  }
+
+  /** Moves {@code order} to another partition. It stays in its account's list. */
+  void moveOrder(ModelOrder order, ModelOrders target) {
+    removeFromBucket(order);
+    size--;
+    target.addOrder(order);
+    for (ModelOrder.Replace name : Arrays.asList(order.lastReplace, order.pendingReplace)) {
+      if (name != null) {
+        removeName(name);
+        target.ordersByReplaceKey.put(name.key, order);
+      }
+    }
+  }
+
   List<ModelOrder> listOrders() {
     List<ModelOrder> orders = new ArrayList<>(size);
     for (ModelOrder first : buckets) {
@@ -204,6 +217,15 @@ final class ModelOrders {
       ordersByReplaceKey.remove(replace.key);
     }
     return null;
+  }
+
+  private void addOrder(ModelOrder order) {
+    if (++size > buckets.length / 8) {
+      List<ModelOrder> orders = listOrders();
+      buckets = new ModelOrder[2 * buckets.length];
+      orders.forEach(this::addToBucket);
+    }
+    addToBucket(order);
   }
 
   private void addToBucket(ModelOrder order) {

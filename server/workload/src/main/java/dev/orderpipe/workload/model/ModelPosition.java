@@ -11,7 +11,7 @@ public final class ModelPosition {
   /** One side as a query reports it. {@code name} is "long " or "short ", and the symbol. */
   public record State(String name, long quantity, long claimedQuantity, long collateral) {}
 
-  final ModelSymbol symbol;
+  ModelSymbol symbol;
   long longQuantity;
   long claimedLong;
   long shortQuantity;

@@ -65,6 +65,10 @@ final class ModelShortFills {
     }
   }
 
+  void inheritFills(ModelShortFills parent) {
+    changes.putAll(parent.changes);
+  }
+
   void subtractBust(FillKey key) {
     Change reversed = findChange(key);
     changes.computeIfPresent(

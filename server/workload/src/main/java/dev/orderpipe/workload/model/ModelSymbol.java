@@ -25,6 +25,17 @@ final class ModelSymbol {
     this.index = index;
   }
 
+  ModelSymbol copy() {
+    ModelSymbol copy = new ModelSymbol(name, index);
+    copy.isListed = isListed;
+    copy.status = status;
+    copy.multiplier = multiplier;
+    copy.isShortable = isShortable;
+    copy.referencePrice = referencePrice;
+    copy.referenceTimeMicros = referenceTimeMicros;
+    return copy;
+  }
+
   long computeValue(long quantity, long price) {
     return ExactMath.computeValue(quantity, price, multiplier, RoundingMode.UP);
   }

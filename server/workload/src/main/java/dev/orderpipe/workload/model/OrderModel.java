@@ -20,6 +20,11 @@ final class OrderModel {
     this.controls = controls;
   }
 
+  void inheritDays(OrderModel parent) {
+    currentDay = parent.currentDay;
+    dayChangeCount = parent.dayChangeCount;
+  }
+
   void changeDay(int newDay) {
     dayChangeCount += newDay == currentDay ? 0 : 1;
     currentDay = newDay;

@@ -24,6 +24,10 @@ final class TradeModel {
     this.controls = controls;
   }
 
+  void inheritFills(TradeModel parent) {
+    shortFills.inheritFills(parent.shortFills);
+  }
+
   Reason applyTrade(RequestValues event, ModelAccount account) {
     ModelOrder order = orders.findNamedOrder(event);
     if (order != null && !order.matchesInstrument(event)) {

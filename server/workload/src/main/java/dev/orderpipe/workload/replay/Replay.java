@@ -3,7 +3,6 @@ package dev.orderpipe.workload.replay;
 import dev.orderpipe.client.Gateway;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.SessionRefusedException;
-import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterDirectory;
@@ -74,7 +73,7 @@ public final class Replay implements AutoCloseable {
     try (ResultWriter writer = new ResultWriter(output, requests.isSortedByTime())) {
       if (loop != null) {
         startSending(loop);
-        writeResults(loop, writer, loop.getGateways().getPartitionCount());
+        writeResults(loop, writer);
         loop.awaitBackgroundRun();
       }
     }
@@ -150,8 +149,7 @@ public final class Replay implements AutoCloseable {
     }
   }
 
-  private void writeResults(GatewayLoop loop, ResultWriter writer, int partitionCount)
-      throws IOException {
+  private void writeResults(GatewayLoop loop, ResultWriter writer) throws IOException {
     SpoolReader rows = requests.openReader();
     RequestRow row = new RequestRow();
     Answer answer = new Answer();
@@ -163,7 +161,7 @@ public final class Replay implements AutoCloseable {
       }
       history.readAnswer(number, answer);
       row.decodeFrom(rows.readNext());
-      writer.writeResult(row, Partitions.getPartition(row.account, partitionCount), answer);
+      writer.writeResult(row, answer.getPartition(), answer);
       counts.countAnswer(answer);
       history.releaseNumbers(number + 1);
     }

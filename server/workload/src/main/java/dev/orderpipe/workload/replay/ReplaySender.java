@@ -59,7 +59,7 @@ final class ReplaySender implements RequestSource {
         return false;
       }
       if (refusal != null) {
-        answer.setRefusal(refusal);
+        answer.setRefusal(refusal).setPartition(gateway.getPartition(row.account));
         recordAnswer(nextNumber, nowNs);
       }
       readNextRow();
@@ -71,6 +71,7 @@ final class ReplaySender implements RequestSource {
   public void onResult(long number, Result result, long nowNs) {
     answer.setResult(
         result.getReason(), result.getSequence(), result.isDuplicate(), /* resubmitted= */ false);
+    answer.setPartition(result.getPartition());
     recordAnswer(number, nowNs);
   }
 

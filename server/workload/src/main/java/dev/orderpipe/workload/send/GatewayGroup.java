@@ -8,6 +8,7 @@ import dev.orderpipe.client.Result;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Limits;
+import dev.orderpipe.protocol.partition.PartitionMap;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
@@ -84,8 +85,14 @@ public final class GatewayGroup implements Agent, AutoCloseable {
     return gateways.get(indexesById[gatewayId]);
   }
 
-  public int getPartitionCount() {
-    return accesses.getFirst().config().getPartitionCount();
+  /** Returns the newest map of all gateways. Thread-safe. */
+  public PartitionMap getPartitionMap() {
+    PartitionMap newest = getFirstGateway().getPartitionMap();
+    for (int index = 1; index < gateways.size(); index++) {
+      PartitionMap map = gateways.get(index).getPartitionMap();
+      newest = map.getVersion() > newest.getVersion() ? map : newest;
+    }
+    return newest;
   }
 
   /** Thread-safe. */
@@ -127,7 +134,8 @@ public final class GatewayGroup implements Agent, AutoCloseable {
     gateways.get(index).close();
     if (!sharesSockets) {
       connections.get(index).close();
-      connections.set(index, new GatewayConnection(environment, List.of(accesses.get(index))));
+      ClusterAccess access = accesses.get(index).withConfig(connections.get(index).getConfig());
+      connections.set(index, new GatewayConnection(environment, List.of(access)));
       connectionsByIndex.set(index, connections.get(index));
     }
     GatewayConnection connection = connectionsByIndex.get(index);

@@ -184,7 +184,7 @@ class CorruptedHistoryTest {
     model.getLimits(0).observeOpenOrderLimit(300_000);
 
     model.checkDecision(
-        number, new Answer().setResult(Reason.TOO_MANY_OPEN_ORDERS, 3, false, false));
+        0, number, new Answer().setResult(Reason.TOO_MANY_OPEN_ORDERS, 3, false, false));
 
     assertThat(model.getUncheckedCount()).isOne();
   }

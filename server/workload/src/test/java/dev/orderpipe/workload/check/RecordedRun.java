@@ -100,6 +100,7 @@ final class RecordedRun {
   }
 
   CheckSummary checkHistory() {
+    checker.updateMap(cluster.map);
     for (int number = 0; number < history.getRequestCount(); number++) {
       history.reserveNumbers((number / ROUND_SIZE + 1L) * ROUND_SIZE);
       history.recordAnswer(number, answers[number]);

@@ -1,7 +1,9 @@
 package dev.orderpipe.workload.check;
 
-import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.partition.HashRange;
+import dev.orderpipe.protocol.partition.PartitionMap;
+import dev.orderpipe.protocol.partition.Split;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.generator.RequestDays;
@@ -10,6 +12,7 @@ import dev.orderpipe.workload.generator.Workload;
 import dev.orderpipe.workload.history.Answer;
 import dev.orderpipe.workload.model.AccountSnapshot;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -20,6 +23,7 @@ import java.util.stream.Stream;
 /** A correct cluster that knows only what a real one does: field values and string IDs. */
 final class ReferenceCluster {
   static final int FIRST_DAY = 20270101;
+  private static final int MAX_PARTITION_COUNT = 16;
 
   private record Identity(int tradingDay, long account, String id) {}
 
@@ -35,6 +39,7 @@ final class ReferenceCluster {
   private record Order(int day, int acceptedDay, String symbol, long quantity, long price) {}
 
   final List<ControlLog> controls;
+  PartitionMap map;
   long undatedIdLimit = Long.MAX_VALUE / 2;
   private final Map<Identity, Decision> decisions = new HashMap<>();
   private final Map<OrderId, Order> openOrders = new HashMap<>();
@@ -43,8 +48,8 @@ final class ReferenceCluster {
   private final ClusterRules rules;
   private final RequestId ids;
   private final RequestDays days;
-  private final long[] sequences;
-  private final long[] undatedIdCounts;
+  private final long[] sequences = new long[MAX_PARTITION_COUNT];
+  private final long[] undatedIdCounts = new long[MAX_PARTITION_COUNT];
   private int tradingDay = FIRST_DAY - 1;
 
   /** The accounts after {@code fundedCount} exceed the limit of funded accounts. */
@@ -52,9 +57,9 @@ final class ReferenceCluster {
     this.rules = rules;
     this.days = days;
     ids = new RequestId(workload);
-    sequences = new long[rules.partitionCount()];
-    undatedIdCounts = new long[rules.partitionCount()];
-    controls = Stream.generate(ControlLog::new).limit(sequences.length).toList();
+    map = PartitionMap.createUnsplit(rules.partitionCount());
+    controls =
+        new ArrayList<>(Stream.generate(ControlLog::new).limit(rules.partitionCount()).toList());
     changeDay(FIRST_DAY);
     for (int account = 1; account <= fundedCount; account++) {
       balances.put((long) account, workload.getFunding(account));
@@ -70,14 +75,26 @@ final class ReferenceCluster {
     tradingDay = newDay;
     openOrders.replaceAll(
         (_, order) -> new Order(order.day, 0, order.symbol, order.quantity, order.price));
-    for (int partition = 0; partition < sequences.length; partition++) {
+    for (int partition = 0; partition < controls.size(); partition++) {
       controls.get(partition).addDayChange(takeSequence(partition), newDay);
     }
   }
 
+  void splitInHalf(int parent) {
+    HashRange range = map.getRange(parent);
+    int child = map.getPartitionCount();
+    long boundaryHash = range.firstHash() + ((range.lastHash() - range.firstHash()) >>> 1);
+    map = map.withSplit(new Split(parent, child, boundaryHash, sequences[parent]));
+    sequences[child] = sequences[parent];
+    undatedIdCounts[child] = undatedIdCounts[parent];
+    controls.add(new ControlLog(controls.get(parent), sequences[parent]));
+    takeSequence(parent);
+    takeSequence(child);
+  }
+
   void expireOrders() {
     openOrders.values().removeIf(order -> order.acceptedDay == 0 || order.day <= order.acceptedDay);
-    for (int partition = 0; partition < sequences.length; partition++) {
+    for (int partition = 0; partition < controls.size(); partition++) {
       controls.get(partition).addEndOfDay(takeSequence(partition));
     }
   }
@@ -251,6 +268,6 @@ final class ReferenceCluster {
   }
 
   private int getPartition(long account) {
-    return Partitions.getPartition(account, rules.partitionCount());
+    return map.getPartition(account);
   }
 }

@@ -86,6 +86,10 @@ public enum Reason {
   SYMBOL_REQUIRED(53, REJECTED),
   TOO_MANY_POSITIONS(54, REJECTED),
   TOO_MANY_INSTRUMENTS(55, REJECTED),
+  /**
+   * Under venue confirmation, an end of day or a kill switch has recalled orders, and closed none.
+   */
+  RECALLED(58, ACCEPTED),
   /** The audit's row of a request that a gateway rejected itself. */
   GATEWAY_REJECTED(63, REJECTED),
 

@@ -1,12 +1,11 @@
 package dev.orderpipe.protocol.record;
 
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.Flags;
 
 /**
  * The longer form of the {@code Decision} that accepts a cancel or a replace, which describes the
- * order after it. The short form stands for a cancel that has closed an order without fills, which
- * has the cancel's own date and was named by its own ID.
+ * order after it. The short form stands for a cancel that has closed an <i>unchanged</i> order with
+ * the cancel's own date: no fill, replace, pending cancel or recall had affected it.
  */
 public final class CancelDecisions {
   /** The filled quantity of an order whose totals the risk stage does not have. */
@@ -17,8 +16,10 @@ public final class CancelDecisions {
   private static final int VALUE_OFFSET = QUANTITY_OFFSET + Long.BYTES;
   private static final int OPEN_QUANTITY_OFFSET = VALUE_OFFSET + Long.BYTES;
   private static final int PRICE_OFFSET = OPEN_QUANTITY_OFFSET + Long.BYTES;
-  private static final int NAME_OFFSET = PRICE_OFFSET + Long.BYTES;
-  private static final int BODY_BYTES = NAME_OFFSET + 1;
+  private static final int FLAGS_OFFSET = PRICE_OFFSET + Long.BYTES;
+  private static final int BODY_BYTES = FLAGS_OFFSET + 1;
+  private static final int IS_NAMED_BY_REPLACE = 1;
+  private static final int WAS_UNCHANGED = 2;
 
   private CancelDecisions() {}
 
@@ -28,6 +29,7 @@ public final class CancelDecisions {
       int decision,
       int orderEpochDay,
       boolean isNamedByReplace,
+      boolean wasUnchanged,
       long filledQuantity,
       long filledValue,
       long openQuantity,
@@ -40,7 +42,8 @@ public final class CancelDecisions {
     buffer.putLong(bodyOffset + VALUE_OFFSET, filledQuantity == NOT_STORED ? 0 : filledValue);
     buffer.putLong(bodyOffset + OPEN_QUANTITY_OFFSET, openQuantity);
     buffer.putLong(bodyOffset + PRICE_OFFSET, price);
-    buffer.putByte(bodyOffset + NAME_OFFSET, Flags.encode(isNamedByReplace));
+    int flags = (isNamedByReplace ? IS_NAMED_BY_REPLACE : 0) | (wasUnchanged ? WAS_UNCHANGED : 0);
+    buffer.putByte(bodyOffset + FLAGS_OFFSET, (byte) flags);
     output.endRecord(DecisionEncoder.TEMPLATE_ID, BODY_BYTES);
   }
 
@@ -61,7 +64,12 @@ public final class CancelDecisions {
   }
 
   public static boolean isNamedByReplace(Buffer buffer, int bodyOffset) {
-    return buffer.getByte(bodyOffset + NAME_OFFSET) != 0;
+    return (buffer.getByte(bodyOffset + FLAGS_OFFSET) & IS_NAMED_BY_REPLACE) != 0;
+  }
+
+  /** Returns whether the order was unchanged before a cancel. It is false for a replace. */
+  public static boolean wasUnchanged(Buffer buffer, int bodyOffset) {
+    return (buffer.getByte(bodyOffset + FLAGS_OFFSET) & WAS_UNCHANGED) != 0;
   }
 
   public static long getFilledValue(Buffer buffer, int bodyOffset) {

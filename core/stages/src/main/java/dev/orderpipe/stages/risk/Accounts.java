@@ -51,7 +51,10 @@ final class Accounts extends RowCursor {
   /** It has had a short position, so a buy must search for one. */
   private static final long HAS_SHORTED = 1 << 4;
 
-  private static final int GROUP_SHIFT = 5;
+  /** Without it, {@link #RECALL_SEQUENCE} is 0, and its cache line is not read. */
+  private static final long HAS_RECALLED = 1 << 5;
+
+  private static final int GROUP_SHIFT = 6;
   private static final int POSITION_SHIFT = 33;
   private static final long GROUP_MASK = (1L << POSITION_SHIFT) - (1L << GROUP_SHIFT);
 
@@ -276,11 +279,12 @@ final class Accounts extends RowCursor {
   }
 
   long getRecallSequence() {
-    return getValue(RECALL_SEQUENCE);
+    return hasAttribute(HAS_RECALLED) ? getValue(RECALL_SEQUENCE) : 0;
   }
 
   void setRecallSequence(long sequence) {
     setValue(RECALL_SEQUENCE, sequence);
+    setAttributes(HAS_RECALLED, HAS_RECALLED);
   }
 
   void addToFilledExposure(long difference) {
@@ -319,6 +323,7 @@ final class Accounts extends RowCursor {
             | (eventSequence ^ expiry.getLatestEventSequence());
     if (differences != 0
         || orderSequence < Math.max(eventSequence, getValue(row, CLOSE_SEQUENCE))
+        || expiry.isRecalledAfter(orderSequence, DAY)
         || (count > 0 && !isAvailable(row, value))) {
       return false;
     }

@@ -148,6 +148,11 @@ final class OpenOrders extends OrderRows {
         || expiry.isRecalledAfter(getSequence(), getInitialLifetime());
   }
 
+  /** Returns whether no fill, replace, pending cancel or recall has ever affected the order. */
+  boolean isUnchanged() {
+    return !hasFlag(WAS_CHANGED) && getFilledQuantity() == 0 && !isRecalled();
+  }
+
   /** Returns the open quantity of the pending replace's version, or 0 without one. */
   long getPendingQuantity() {
     return hasFlag(IS_REPLACE_PENDING) ? replaces.selectRow(getReplaceRow()).getOpenQuantity() : 0;
@@ -219,7 +224,7 @@ final class OpenOrders extends OrderRows {
     addOrderToSums(-1);
     replaces.addReplace(replace, this, openQuantity, unitValue);
     setReplaceRow(replaces.getRow());
-    setFlag(IS_REPLACE_PENDING, true);
+    setFlag(IS_REPLACE_PENDING | WAS_CHANGED, true);
     addOrderToSums(1);
   }
 

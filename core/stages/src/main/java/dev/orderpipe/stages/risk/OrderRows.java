@@ -63,6 +63,9 @@ class OrderRows extends RowCursor {
   /** By its client's kill switch. Other recalls are thresholds of sequence numbers. */
   static final int IS_RECALLED = 1 << 28;
 
+  /** It has had a replace, a pending cancel or a bust. Unlike their other effects, this stays. */
+  static final int WAS_CHANGED = 1 << 29;
+
   /**
    * Without these, only the account's total includes the order: it is a day order of one version.
    */

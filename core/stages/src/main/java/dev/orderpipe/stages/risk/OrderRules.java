@@ -7,6 +7,7 @@ import static dev.orderpipe.stages.risk.OrderRows.IS_IOC;
 import static dev.orderpipe.stages.risk.OrderRows.IS_MARKET;
 import static dev.orderpipe.stages.risk.OrderRows.IS_NOTIONAL;
 import static dev.orderpipe.stages.risk.OrderRows.IS_REPLACE_PENDING;
+import static dev.orderpipe.stages.risk.OrderRows.WAS_CHANGED;
 import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
 import dev.orderpipe.protocol.OrderValues;
@@ -64,8 +65,8 @@ final class OrderRules {
       reason = order.hasFlag(IS_CANCEL_PENDING) ? Reason.ORDER_PENDING : Reason.PENDING;
     }
     if (reason == Reason.PENDING) {
-      order.setFlag(IS_CANCEL_PENDING, true);
       appendAcceptance(reason, cancel, order.getOpenQuantity(), order.getLimitPrice(), output);
+      order.setFlag(IS_CANCEL_PENDING | WAS_CHANGED, true);
     } else if (reason == Reason.OK && !isImpliedBy(cancel)) {
       appendAcceptance(reason, cancel, 0, order.getLimitPrice(), output);
     } else {
@@ -258,10 +259,9 @@ final class OrderRules {
   /** See {@link CancelDecisions}. */
   private boolean isImpliedBy(PlannedRequest cancel) {
     OpenOrders order = orders;
-    return order.getFilledQuantity() == 0
+    return order.isUnchanged()
         && order.getEpochDay() == cancel.getEpochDay()
-        && !cancel.isOrderDay()
-        && !order.isNamedByReplace();
+        && !cancel.isOrderDay();
   }
 
   private void appendAcceptance(
@@ -272,6 +272,7 @@ final class OrderRules {
         StageOutputs.encodeDecision(reason, request.isReplace(), request.isPermanent()),
         orders.getEpochDay(),
         orders.isNamedByReplace(),
+        orders.isUnchanged(),
         FillTotals.reportQuantity(orders.getFilledQuantity(), orders.getFilledValue()),
         orders.getFilledValue(),
         isNotional ? 0 : openQuantity,

@@ -74,7 +74,7 @@ final class RiskCommands {
       state.accounts.selectAccount(killSwitch.target(), ABSENT);
       state.orders.endAccountOrders(input.getSequence(), isRecall);
     }
-    return Reason.OK;
+    return isRecall && scope != KillScope.GATEWAY ? Reason.RECALLED : Reason.OK;
   }
 
   Reason decideOrderLimit(BatchReader input) {
@@ -176,9 +176,10 @@ final class RiskCommands {
     }
   }
 
-  void applyEndOfDay(BatchReader input) {
-    state.orders.endOrders(
-        input.getSequence(), /* isEndOfDay= */ true, controls.requiresConfirmation());
+  Reason decideEndOfDay(BatchReader input) {
+    boolean isRecall = controls.requiresConfirmation();
+    state.orders.endOrders(input.getSequence(), /* isEndOfDay= */ true, isRecall);
+    return isRecall ? Reason.RECALLED : Reason.OK;
   }
 
   /**
@@ -209,7 +210,10 @@ final class RiskCommands {
       }
     }
     client.setCancelOrdinal(ordinal);
-    return ordinal == 0 ? Reason.OK : Reason.PENDING;
+    if (ordinal != 0) {
+      return Reason.PENDING;
+    }
+    return isRecall ? Reason.RECALLED : Reason.OK;
   }
 
   /** Returns whether the symbol whose length byte is at {@code offset} can have a row. */

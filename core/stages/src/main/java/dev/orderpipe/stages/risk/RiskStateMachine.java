@@ -258,6 +258,10 @@ public final class RiskStateMachine implements StateMachine {
       case VENUE_CONFIRMATION -> output.appendDecision(commands.decideVenueConfirmation(input));
       case MAX_PRICE_AGE -> output.appendDecision(commands.decideMaxPriceAge(input));
       case RESIZE -> output.appendDecision(commands.decideResize(input));
+      case END_OF_DAY -> {
+        output.appendDecision(commands.decideEndOfDay(input));
+        sweeper.sweepSmallTable(input.getSequence());
+      }
       default -> {
         applyControlEntry(input);
         output.copyRecord(input);
@@ -270,10 +274,6 @@ public final class RiskStateMachine implements StateMachine {
       case CONFIGURE -> commands.applyConfigure(input);
       case OPEN_ORDER_LIMIT -> commands.applyOpenOrderLimit(input);
       case DAYS_CHANGED -> commands.applyDaysChanged(input);
-      case END_OF_DAY -> {
-        commands.applyEndOfDay(input);
-        sweeper.sweepSmallTable(input.getSequence());
-      }
       case CHECKPOINT -> tableSet.countCheckpoint();
       case ACTIVATE_VERSION -> {}
       default -> {

@@ -3,6 +3,7 @@ package dev.orderpipe.stages.risk;
 import static dev.orderpipe.stages.risk.OrderRows.IS_CANCEL_PENDING;
 import static dev.orderpipe.stages.risk.OrderRows.IS_NOTIONAL;
 import static dev.orderpipe.stages.risk.OrderRows.IS_REPLACE_PENDING;
+import static dev.orderpipe.stages.risk.OrderRows.WAS_CHANGED;
 import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
 import dev.orderpipe.protocol.OrderValues;
@@ -164,6 +165,7 @@ final class VenueRules {
       // The release precedes the new reservation, so that no sum overflows in between.
       trade.applyPlan();
       order.setOpenQuantities(newOpen, newPending);
+      order.setFlag(WAS_CHANGED, true);
       order.setFillTotals(
           FillTotals.subtractQuantity(order.getFilledQuantity(), bust.getQuantity()),
           FillTotals.subtractValue(order.getFilledValue(), bust));

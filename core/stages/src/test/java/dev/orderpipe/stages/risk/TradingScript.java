@@ -10,6 +10,7 @@ import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.AccountStateDecoder;
 import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.CancelDecisions;
 import dev.orderpipe.protocol.record.OrderStateDecoder;
 import dev.orderpipe.protocol.record.PageEntries;
 import dev.orderpipe.protocol.record.PositionStateDecoder;
@@ -66,6 +67,7 @@ final class TradingScript implements AutoCloseable {
       }
       case "account" -> describeAccount(words[1]);
       case "status" -> describeOrder(text.replaceFirst("status", "order_status_query"));
+      case "cancel_state" -> describeCancel(text.replaceFirst("cancel_state", "cancel"));
       case "orders" -> String.join(", ", listEntries("open_orders_query " + words[1]));
       case "positions" -> String.join(", ", listEntries("positions_query " + words[1]));
       default -> chain.decideRecord(createRecord(text));
@@ -126,6 +128,16 @@ final class TradingScript implements AutoCloseable {
     return "%s %s %d"
         .formatted(
             formatMoney(state.balance()), formatMoney(state.exposure()), state.openOrderCount());
+  }
+
+  /** Cancels an order, and tells whether that was unchanged. */
+  private String describeCancel(String cancel) {
+    String reason = runStep(cancel);
+    BatchReader output = chain.getRiskOutput();
+    boolean wasUnchanged =
+        output.getBodyLength() == RecordType.DECISION.getBlockLength()
+            || CancelDecisions.wasUnchanged(output.getBuffer(), output.getBodyOffset());
+    return reason + (wasUnchanged ? " unchanged" : " changed");
   }
 
   private String describeOrder(String query) {

@@ -117,6 +117,10 @@ public final class ModelControls {
     requiresConfirmation = isEnabled;
   }
 
+  public boolean requiresConfirmation() {
+    return requiresConfirmation;
+  }
+
   /** Returns 0 if there is none. */
   public long getReferencePrice(String symbol) {
     return getSymbol(symbol).referencePrice;

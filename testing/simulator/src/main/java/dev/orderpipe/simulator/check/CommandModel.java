@@ -7,6 +7,7 @@ import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.ConfigureDecoder;
 import dev.orderpipe.protocol.record.ExposureLimitDecoder;
 import dev.orderpipe.protocol.record.InstrumentDecoder;
+import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.protocol.record.KillSwitchDecoder;
 import dev.orderpipe.protocol.record.MaxPriceAgeDecoder;
 import dev.orderpipe.protocol.record.OpenOrderLimitDecoder;
@@ -142,7 +143,9 @@ final class CommandModel {
         model.setAccountKillSwitch(account, isEngaged, cancelsOrders);
       }
     }
-    return Reason.OK;
+    boolean isRecall =
+        cancelsOrders && command.scope() != KillScope.GATEWAY && controls.requiresConfirmation();
+    return isRecall ? Reason.RECALLED : Reason.OK;
   }
 
   private Reason applyOrderLimit(OrderLimitDecoder command) {

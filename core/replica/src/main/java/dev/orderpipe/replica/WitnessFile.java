@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * Keeps a {@link LogWitness} across restarts. Nothing waits for the file, and it is never synced:
  * its entry can contradict a log, but a restarted witness is stale and confirms none.
  */
-final class WitnessFile implements Worker.Job {
+public final class WitnessFile implements Worker.Job {
   private static final Logger LOG = LoggerFactory.getLogger(WitnessFile.class);
   private static final String NAME = "witness";
   private static final long WRITE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -60,6 +60,12 @@ final class WitnessFile implements Worker.Job {
       LOG.warn("Cannot read the file {}: {}", NAME, e.toString());
     }
     writtenIndex = witness.getLogIndex();
+  }
+
+  /** Lets a stopped replica follow a log that lacks the stored entry. Blocking. */
+  public static void deleteFile(Disk disk) throws IOException {
+    disk.delete(NAME);
+    disk.syncDirectory();
   }
 
   /** Needs no timer: a replica runs at least once per report. */

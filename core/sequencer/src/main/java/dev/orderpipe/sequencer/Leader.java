@@ -17,6 +17,7 @@ import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.sequencer.session.SessionIntake;
+import dev.orderpipe.sequencer.site.AcceptedDataLoss;
 import dev.orderpipe.sequencer.site.SiteAgent;
 import dev.orderpipe.sequencer.site.SitePolicy;
 import dev.orderpipe.sequencer.stream.BatchController;
@@ -47,6 +48,8 @@ final class Leader implements LogAppender {
   private final BatchController batching;
   private final LogMigration migration;
   private final SiteAgent sites;
+  private final AcceptedDataLoss dataLoss;
+  private boolean hasStampedDataLoss;
   private boolean reviewPending;
   private boolean awaitingRound;
   private boolean hasLowDisk;
@@ -62,7 +65,9 @@ final class Leader implements LogAppender {
       BatchController batching,
       List<Policy> abdicatingPolicies,
       LogMigration migration,
-      SiteAgent sites) {
+      SiteAgent sites,
+      AcceptedDataLoss dataLoss) {
+    this.dataLoss = dataLoss;
     this.sites = sites;
     this.migration = migration;
     this.log = log;
@@ -103,7 +108,10 @@ final class Leader implements LogAppender {
     int batchCount = 0;
     while (log.canAppend()
         && stamper.getState().getSites().isDeciding()
-        && (stampMigrationEntry() || stampPolicyRecord() || stampClientInput())) {
+        && (stampMigrationEntry()
+            || stampDataLoss()
+            || stampPolicyRecord()
+            || stampClientInput())) {
       batchCount++;
     }
     if (batchCount > 0) {
@@ -147,6 +155,16 @@ final class Leader implements LogAppender {
     boolean isDue = stamper.getState().endsWithLegacyEntry();
     if (isDue) {
       migration.stampNextEntry(stamper);
+    }
+    return isDue;
+  }
+
+  private boolean stampDataLoss() {
+    boolean isDue =
+        dataLoss.isPending() && !hasStampedDataLoss && stamper.getState().getSettings() != null;
+    if (isDue) {
+      hasStampedDataLoss = true;
+      stamper.stampRecord(dataLoss.createRecord(stamper.getState()));
     }
     return isDue;
   }

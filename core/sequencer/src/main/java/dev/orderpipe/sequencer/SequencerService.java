@@ -35,6 +35,7 @@ import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.sequencer.session.BatchingWarmUp;
 import dev.orderpipe.sequencer.session.ClientEndpoint;
 import dev.orderpipe.sequencer.session.SessionIntake;
+import dev.orderpipe.sequencer.site.AcceptedDataLoss;
 import dev.orderpipe.sequencer.site.Learner;
 import dev.orderpipe.sequencer.site.SiteAgent;
 import dev.orderpipe.sequencer.stream.BatchController;
@@ -76,6 +77,7 @@ public final class SequencerService implements NodeService, LogListener {
   private final SlotReplacer replacer;
   private final SiteAgent sites;
   private final FeedClient feed;
+  private final AcceptedDataLoss dataLoss;
   private @Nullable LogAppender leader;
 
   public SequencerService(
@@ -96,6 +98,7 @@ public final class SequencerService implements NodeService, LogListener {
     this.log = log;
     this.auditRecord = auditRecord;
     this.migration = migration;
+    dataLoss = new AcceptedDataLoss(dataDisk, environment);
     Metrics metrics = environment.getMetrics();
     link = new LinkSender(environment, transport, Role.ORDER, settings.link());
     Worker diskWorker = environment.createWorker("disk-space", Environment.Priority.BACKGROUND);
@@ -176,6 +179,7 @@ public final class SequencerService implements NodeService, LogListener {
     replacer.doWork(nowNs);
     boolean caughtUp = commits.isCaughtUp();
     getRestorePoints().setCaughtUp(caughtUp);
+    dataLoss.recordProgress(caughtUp, committed.getLastSequence());
     if (nowNs >= heartbeat.getNextTickNs()) {
       sites.runTick(caughtUp, nowNs);
       heartbeat.runTick(caughtUp, sites.exceedsLagLimit(), nowNs);
@@ -294,7 +298,8 @@ public final class SequencerService implements NodeService, LogListener {
             batching,
             policies,
             migration,
-            sites);
+            sites,
+            dataLoss);
   }
 
   /** A migration and a close that its downtime has delayed still belong to the release's day. */

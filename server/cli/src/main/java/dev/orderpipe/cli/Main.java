@@ -1,5 +1,6 @@
 package dev.orderpipe.cli;
 
+import dev.orderpipe.cli.admin.AcceptDataLossCommand;
 import dev.orderpipe.cli.admin.ActivateVersionCommand;
 import dev.orderpipe.cli.admin.DownCommand;
 import dev.orderpipe.cli.admin.EndOfDayCommand;
@@ -112,6 +113,7 @@ public final class Main {
           ChaosCommand.class,
           ReplaceCommand.class,
           TrustDiskCommand.class,
+          AcceptDataLossCommand.class,
           CompletionCommand.class,
           SuperviseCommand.class);
 

@@ -5,6 +5,8 @@ import dev.orderpipe.io.Disk;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.replica.WitnessFile;
+import dev.orderpipe.sequencer.site.AcceptedDataLoss;
 import java.io.IOException;
 import java.util.function.UnaryOperator;
 
@@ -39,6 +41,15 @@ public record NodeDisks(Disk data, Disk proof, UnaryOperator<ClusterConfig> stor
   /** Lets a sequencer vote without having heard from both peers; see {@link LogDisks#trustDisk}. */
   public void trustLog(boolean acceptDataLoss) throws IOException {
     LogDisks.trustDisk(data, proof, acceptDataLoss);
+  }
+
+  /** Lets a stopped node continue with a log that lacks acknowledged entries. */
+  public void acceptDataLoss(Role role) throws IOException {
+    if (role == Role.SEQUENCER) {
+      AcceptedDataLoss.writeFile(data);
+    } else {
+      WitnessFile.deleteFile(data);
+    }
   }
 
   /** Returns whether no node has started on these disks yet. */

@@ -78,6 +78,20 @@ public record Cluster(ClusterDirectory directory, ClusterConfig config) {
     }
   }
 
+  /** Changes all of {@code nodes}, or none if one of them runs. */
+  public void acceptDataLoss(List<NodeConfig> nodes) throws IOException {
+    for (NodeConfig node : nodes) {
+      try (NodeStorage storage = openStorage(node)) {
+        storage.getDisks().checkOwner(config, node);
+      }
+    }
+    for (NodeConfig node : nodes) {
+      try (NodeStorage storage = openStorage(node)) {
+        storage.getDisks().acceptDataLoss(node.id().role());
+      }
+    }
+  }
+
   public ClusterStatus queryStatus() throws IOException {
     return queryStatus(config.getNodes(), false);
   }

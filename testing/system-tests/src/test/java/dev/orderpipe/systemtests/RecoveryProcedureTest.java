@@ -81,12 +81,22 @@ class RecoveryProcedureTest {
     formatAndStartNodes();
     submitDeposit("first");
     fixture.killNodes(sequencers.subList(2, 3));
-    submitDeposit("lost");
+    assertThat(submitWithdrawal("lost")).contains("accepted");
 
     loseTwoLogsAndAcceptDataLoss();
 
     fixture.awaitStatus(ClusterStatus::isAvailable);
     assertThat(submitDeposit("first")).contains("accepted", "duplicate");
+    assertThat(submitWithdrawal("lost")).contains("reconciling");
+    fixture.runCommand("accept-data-loss").assertExitCode(1);
+
+    fixture.awaitStatus(ClusterStatus::isHealthy);
+    fixture.runCommand("reconcile").assertExitCode(0);
+    assertThat(submitWithdrawal("next")).contains("accepted");
+    stopNodes();
+    startNodes();
+    fixture.awaitStatus(ClusterStatus::isAvailable);
+    assertThat(submitWithdrawal("last")).contains("accepted");
   }
 
   @Test
@@ -135,7 +145,9 @@ class RecoveryProcedureTest {
     startNodes();
     awaitLogMessage("replicas have received entries that this log");
     stopNodes();
-    deleteFiles(cluster.config().getNodes(), "witness");
+    for (String host : HOSTS) {
+      fixture.runCommand("accept-data-loss", "--host", host).assertExitCode(0);
+    }
     startNodes();
   }
 
@@ -162,6 +174,12 @@ class RecoveryProcedureTest {
     return fixture
         .runCommand("submit", "deposit", "--account=5", "--amount=100", "--id=" + id)
         .assertExitCode(0)
+        .output();
+  }
+
+  private String submitWithdrawal(String id) throws Exception {
+    return fixture
+        .runCommand("submit", "withdrawal", "--account=5", "--amount=10", "--id=" + id)
         .output();
   }
 

@@ -40,6 +40,11 @@ public final class TrustDiskCommand implements Callable<Integer> {
     }
     cluster.trustLog(node, acceptDataLoss);
     spec.commandLine().getOut().println(node.name() + " will vote with its disk as it is.");
+    if (acceptDataLoss) {
+      spec.commandLine()
+          .getOut()
+          .println("Run 'orderpipe accept-data-loss' on each machine before the next start.");
+    }
     return 0;
   }
 }

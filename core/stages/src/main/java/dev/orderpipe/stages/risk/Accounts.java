@@ -13,8 +13,8 @@ import dev.orderpipe.stages.table.RowCursor;
 
 /**
  * The rows of the accounts that were opened or changed, with a cursor on the account that was
- * selected last. The getters return 0 if that has no row. A row is never removed. Each change of an
- * exposure also reaches the account's group and the firm.
+ * selected last. The getters return 0 if that has no row. Only a split removes a row. Each change
+ * of an exposure also reaches the account's group and the firm.
  *
  * <p>Invariants: no part of an exposure is negative, the exposures of an account and of a group fit
  * a long, and the open value is 0 if the count of open orders is.
@@ -82,8 +82,8 @@ final class Accounts extends RowCursor {
     this.expiry = expiry;
     this.groups = groups;
     this.firm = firm;
-    for (int ordinal = 0; ordinal < getCount(); ordinal++) {
-      moveToOrdinal(ordinal);
+    for (int row = 0; row < getRowCount(); row++) {
+      moveTo(row);
       cacheRow(getAccount(), getRow());
       firm.add(FirmExposure.FILLED, getFilledExposure());
       for (int lifetime = 0; getValue(TOTAL_VALUE) != 0 && lifetime < LIFETIME_COUNT; lifetime++) {
@@ -96,13 +96,16 @@ final class Accounts extends RowCursor {
     return table.size();
   }
 
-  /** Changes no state, so of the sums only the {@code compute} methods are then current. */
-  void moveToOrdinal(int ordinal) {
-    moveTo(table.getRowAt(ordinal));
+  int getRowCount() {
+    return table.getRowCount();
   }
 
-  int getOrdinal() {
-    return table.getOrdinal(getRow());
+  /**
+   * Returns whether {@code row} is occupied. It changes no state, so of the sums only the {@code
+   * compute} methods are then current.
+   */
+  boolean moveToOccupiedRow(int row) {
+    return moveTo(row).getValue(ACCOUNT) != 0;
   }
 
   /**
@@ -153,6 +156,12 @@ final class Accounts extends RowCursor {
     newRow[ATTRIBUTES] = (groupRow + 1L) << GROUP_SHIFT;
     moveTo(table.insertRow(newRow));
     cacheRow(account, getRow());
+  }
+
+  /** No order or position refers to the row. */
+  void removeSelectedRow() {
+    cacheRow(getAccount(), ABSENT);
+    table.removeRow(getRow());
   }
 
   long getAccount() {
@@ -255,6 +264,16 @@ final class Accounts extends RowCursor {
 
   long computeOpenValue(int lifetime) {
     return OPEN_VALUE.computePart(this, expiry, getValue(UPDATE_SEQUENCE), lifetime);
+  }
+
+  /** Returns the open value under earlier thresholds, since which the row has not been selected. */
+  long computeEarlierOpenValue(Setting[] closeSequences) {
+    long sum = 0;
+    for (int lifetime = 0; lifetime < LIFETIME_COUNT; lifetime++) {
+      boolean isClosed = getValue(UPDATE_SEQUENCE) < closeSequences[lifetime].get();
+      sum += isClosed ? 0 : OPEN_VALUE.getPart(this, lifetime);
+    }
+    return sum;
   }
 
   long computeExposure() {

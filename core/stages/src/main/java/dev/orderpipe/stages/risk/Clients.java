@@ -34,7 +34,7 @@ final class Clients extends RowCursor {
   Clients(LongTable table) {
     super(table);
     for (int ordinal = 0; ordinal < table.getRowCount(); ordinal++) {
-      moveTo(table.getRowAt(ordinal));
+      moveTo(ordinal);
       engagedSwitchCount += getNameHash() != 0 && isKilled() ? 1 : 0;
     }
   }
@@ -109,7 +109,7 @@ final class Clients extends RowCursor {
   }
 
   void encodeClient(int ordinal, ControlStateEncoder state) {
-    moveTo(table.getRowAt(ordinal));
+    moveTo(ordinal);
     for (int i = 0; i < NAME_COLUMN_COUNT; i++) {
       name.putLong(i * Long.BYTES, getValue(FIRST_NAME_COLUMN + i));
     }

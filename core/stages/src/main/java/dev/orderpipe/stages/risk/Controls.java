@@ -40,6 +40,7 @@ final class Controls {
   private final Accounts accounts;
   private final Groups groups;
   private final FirmExposure firmExposure;
+  private final BudgetDivision division;
   private final RiskSettings settings;
 
   // Derived from the table, so that an order searches only the scopes that have rows.
@@ -57,9 +58,10 @@ final class Controls {
     accounts = state.accounts;
     groups = state.groups;
     firmExposure = state.firm;
+    division = state.division;
     settings = state.settings;
     for (int ordinal = 0; ordinal < table.getRowCount(); ordinal++) {
-      if (cursor.moveTo(table.getRowAt(ordinal)).getValue(TARGET) != 0) {
+      if (cursor.moveTo(ordinal).getValue(TARGET) != 0) {
         countSelectedRow(1);
       }
     }
@@ -88,6 +90,28 @@ final class Controls {
       }
     }
     return reason;
+  }
+
+  /** Returns -1 if there is none. */
+  long getFirmBudget() {
+    return MAX_EXPOSURE.read(firm) - 1;
+  }
+
+  /** {@code amount} is -1 for none. It is this partition's own, so it ends any division. */
+  void setFirmBudget(long amount) {
+    division.endDivision();
+    setField(KillScope.FIRM, 0, MAX_EXPOSURE, amount + 1);
+  }
+
+  /** Returns false unless the occupied {@code row} was that of a moved account or group. */
+  boolean removeMovedRow(int row) {
+    if (!hasMoved(row)) {
+      return false;
+    }
+    countSelectedRow(-1);
+    table.removeRow(row);
+    readFirmRow();
+    return true;
   }
 
   int getCount() {
@@ -148,19 +172,28 @@ final class Controls {
         return Reason.GROUP_LIMIT;
       }
     }
-    long limit = MAX_EXPOSURE.read(firm);
-    return limit != 0 && value > limit - 1 - firmExposure.getTotal()
+    long budget = getFirmBudget();
+    if (budget < 0) {
+      return Reason.OK;
+    }
+    long unusedBudget = budget - firmExposure.getTotal();
+    return value > unusedBudget || division.getReservedBudget() > unusedBudget - value
         ? Reason.FIRM_LIMIT
         : Reason.OK;
   }
 
+  /** Omits the rows that a split has moved. */
   int findOccupiedOrdinal(int ordinal) {
-    return table.findOccupiedOrdinal(ordinal);
+    int row = table.findOccupiedOrdinal(ordinal);
+    while (row != ABSENT && hasMoved(row)) {
+      row = table.findOccupiedOrdinal(row + 1);
+    }
+    return row;
   }
 
   /** Encodes all fields except the cursor and the client. {@code ordinal} may be ABSENT. */
   void encodeControl(int ordinal, ControlStateEncoder state) {
-    cursor.moveTo(ordinal == ABSENT ? ABSENT : table.getRowAt(ordinal));
+    cursor.moveTo(ordinal);
     KillScope scope =
         ordinal == ABSENT ? KillScope.NULL_VAL : KillScope.get((short) cursor.getValue(SCOPE));
     long target = scope == KillScope.FIRM ? 0 : cursor.getValue(TARGET);
@@ -217,6 +250,12 @@ final class Controls {
       table.removeRow(cursor.getRow());
     }
     readFirmRow();
+  }
+
+  private boolean hasMoved(int row) {
+    long scope = cursor.moveTo(row).getValue(SCOPE);
+    return (scope == KillScope.ACCOUNT.value() || scope == KillScope.GROUP.value())
+        && settings.hasMoved(cursor.getValue(TARGET));
   }
 
   private boolean hasAnyField() {

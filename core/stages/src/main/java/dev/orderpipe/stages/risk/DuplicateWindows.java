@@ -62,7 +62,7 @@ final class DuplicateWindows extends RowCursor {
   void listOldKeys(long[] keys, int count) {
     int ordinal = (int) reuseOrdinal.get();
     for (int i = 0; i < count; i++, ordinal++) {
-      keys[i] = ordinal < table.getRowCount() ? table.getValue(table.getRowAt(ordinal), 0) : 0;
+      keys[i] = ordinal < table.getRowCount() ? table.getValue(ordinal, 0) : 0;
     }
   }
 
@@ -74,8 +74,7 @@ final class DuplicateWindows extends RowCursor {
     int ordinal = (int) reuseOrdinal.get();
     int size = table.size();
     if (size == 0
-        || (WINDOW.getCount(moveTo(table.getRowAt(ordinal)), nowMicros) > 0
-            && size < settings.getMaxWindows())) {
+        || (WINDOW.getCount(moveTo(ordinal), nowMicros) > 0 && size < settings.getMaxWindows())) {
       insertKey(selectedHash, selectedAccount);
     } else {
       reuseOrdinal.set(ordinal + 1 == size ? 0 : ordinal + 1);

@@ -244,11 +244,10 @@ final class FillTotals {
 
   /** Each removal precedes an insertion, which takes the same row, so no row is vacant. */
   private void evictOldestRow() {
-    int ordinal = (int) (settings.evictionOrdinal.get() % table.getRowCount());
-    int row = table.getRowAt(ordinal);
+    int row = (int) (settings.evictionOrdinal.get() % table.getRowCount());
     settings.evictedSequence.set(
         Math.max(settings.evictedSequence.get(), table.getValue(row, SEQUENCE)));
-    settings.evictionOrdinal.set(ordinal + 1L);
+    settings.evictionOrdinal.set(row + 1L);
     table.removeRow(row);
   }
 }

@@ -5,7 +5,7 @@ import dev.orderpipe.stages.table.RowCursor;
 
 /**
  * The exposure of each group of accounts, with a cursor on the one that was selected last. Every
- * group has it, because setting a limit must not visit the accounts. A row is never removed.
+ * group has it, because setting a limit must not visit the accounts. Only a split removes a row.
  */
 final class Groups extends RowCursor {
   private static final int GROUP = 0;

@@ -68,10 +68,6 @@ final class Instruments extends RowCursor {
     return table.getRowCount();
   }
 
-  void moveToOrdinal(int ordinal) {
-    moveTo(table.getRowAt(ordinal));
-  }
-
   void selectSymbol(PlannedRequest request) {
     long first = request.getSymbolWord(0);
     if (request.getSymbolLength() > Long.BYTES) {

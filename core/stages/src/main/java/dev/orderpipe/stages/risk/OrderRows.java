@@ -104,7 +104,7 @@ class OrderRows extends RowCursor {
 
   /** Returns whether the row is occupied. */
   final boolean moveToOrdinal(int ordinal) {
-    return moveTo(table.getRowAt(ordinal)).getValue(KEY_HIGH) != 0;
+    return moveTo(ordinal).getValue(KEY_HIGH) != 0;
   }
 
   /**
@@ -124,7 +124,7 @@ class OrderRows extends RowCursor {
     int row = table.dropLastRow();
     if (row != ABSENT) {
       moveTo(row);
-      owners.setOwner(table.getOrdinal(row), getAccountRow());
+      owners.setOwner(row, getAccountRow());
     }
   }
 
@@ -303,7 +303,7 @@ class OrderRows extends RowCursor {
     putValue(row, SYMBOL, symbol);
     putValue(row, UNIT_VALUE, unitValue);
     putValue(row, OPEN_QUANTITY, quantity);
-    owners.setOwner(table.getOrdinal(getRow()), (int) (secondKey >>> Integer.SIZE));
+    owners.setOwner(getRow(), (int) (secondKey >>> Integer.SIZE));
   }
 
   /** Removes the selected row, whose fill totals are 0. {@code hash} is that of its key. */

@@ -22,7 +22,7 @@ abstract class RecentRows extends RowCursor {
     } else {
       int ordinal = (int) reuseOrdinal.get();
       reuseOrdinal.set((ordinal + 1) % MAX_ROW_COUNT);
-      moveTo(table.getRowAt(ordinal));
+      moveTo(ordinal);
       replaceKey(key, 0);
     }
   }

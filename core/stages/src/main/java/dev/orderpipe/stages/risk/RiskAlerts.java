@@ -35,9 +35,10 @@ final class RiskAlerts {
     accounts = state.accounts;
     instruments = state.instruments;
     controls = state.controls;
-    for (int ordinal = 0; ordinal < accounts.getCount(); ordinal++) {
-      accounts.moveToOrdinal(ordinal);
-      checkAccount();
+    for (int ordinal = 0; ordinal < accounts.getRowCount(); ordinal++) {
+      if (accounts.moveToOccupiedRow(ordinal)) {
+        checkAccount();
+      }
     }
   }
 
@@ -53,9 +54,9 @@ final class RiskAlerts {
   void checkAccount() {
     if (accounts.getExposure() > accounts.getBalance()
         && accounts.computeExposure() > accounts.getBalance()
-        && !exceededOrdinals.get(accounts.getOrdinal())) {
-      exceededOrdinals.set(accounts.getOrdinal());
-      uncheckedOrdinals.addLast(accounts.getOrdinal());
+        && !exceededOrdinals.get(accounts.getRow())) {
+      exceededOrdinals.set(accounts.getRow());
+      uncheckedOrdinals.addLast(accounts.getRow());
     }
   }
 
@@ -73,8 +74,8 @@ final class RiskAlerts {
   private void checkExceededAccounts() {
     for (int i = Math.min(ACCOUNTS_PER_STEP, uncheckedOrdinals.size()); i > 0; i--) {
       Integer ordinal = uncheckedOrdinals.removeFirst();
-      accounts.moveToOrdinal(ordinal);
-      if (accounts.computeExposure() > accounts.getBalance()) {
+      if (accounts.moveToOccupiedRow(ordinal)
+          && accounts.computeExposure() > accounts.getBalance()) {
         uncheckedOrdinals.addLast(ordinal);
       } else {
         exceededOrdinals.clear(ordinal);
@@ -87,7 +88,7 @@ final class RiskAlerts {
     long nowMicros = clock.getEpochMicros();
     long maxAgeMicros = controls.getMaxPriceAgeMicros();
     for (; nextInstrumentOrdinal < end; nextInstrumentOrdinal++) {
-      instruments.moveToOrdinal(nextInstrumentOrdinal);
+      instruments.moveTo(nextInstrumentOrdinal);
       if (instruments.getPrice() != 0 && !instruments.hasFreshPrice(nowMicros, maxAgeMicros)) {
         staleCountInPass++;
       }

@@ -69,7 +69,7 @@ final class RiskCommands {
     if (scope == KillScope.CLIENT) {
       return cancelClientOrders(input.getSequence(), isRecall);
     } else if (scope == KillScope.FIRM) {
-      state.orders.endOrders(input.getSequence(), /* isEndOfDay= */ false, isRecall);
+      endOrders(input.getSequence(), /* isEndOfDay= */ false, isRecall);
     } else if (scope == KillScope.ACCOUNT) {
       state.accounts.selectAccount(killSwitch.target(), ABSENT);
       state.orders.endAccountOrders(input.getSequence(), isRecall);
@@ -92,9 +92,12 @@ final class RiskCommands {
     exposureLimit.wrap(
         input.getBuffer(), input.getBodyOffset(), ExposureLimitDecoder.BLOCK_LENGTH, VERSION);
     long group = exposureLimit.group();
-    KillScope scope = group == AccountIds.NO_GROUP ? KillScope.FIRM : KillScope.GROUP;
+    if (group == AccountIds.NO_GROUP) {
+      controls.setFirmBudget(exposureLimit.amount());
+      return Reason.OK;
+    }
     return controls.decideControl(
-        scope, group, ControlField.MAX_EXPOSURE, exposureLimit.amount() + 1);
+        KillScope.GROUP, group, ControlField.MAX_EXPOSURE, exposureLimit.amount() + 1);
   }
 
   Reason decideThrottle(BatchReader input) {
@@ -178,8 +181,14 @@ final class RiskCommands {
 
   Reason decideEndOfDay(BatchReader input) {
     boolean isRecall = controls.requiresConfirmation();
-    state.orders.endOrders(input.getSequence(), /* isEndOfDay= */ true, isRecall);
+    endOrders(input.getSequence(), /* isEndOfDay= */ true, isRecall);
     return isRecall ? Reason.RECALLED : Reason.OK;
+  }
+
+  private void endOrders(long sequence, boolean isEndOfDay, boolean isRecall) {
+    long exposure = state.firm.getTotal();
+    state.orders.endOrders(sequence, isEndOfDay, isRecall);
+    state.division.withholdRelease(exposure - state.firm.getTotal());
   }
 
   /**
@@ -197,7 +206,8 @@ final class RiskCommands {
     for (int count = 0; ordinal > endOrdinal; ordinal--) {
       if (orders.moveToOrdinal(ordinal - 1)
           && orders.getClientHash() == client.getNameHash()
-          && !orders.isStale()) {
+          && !orders.isStale()
+          && !settings.hasMoved(state.tables.accounts().getValue(orders.getAccountRow(), 0))) {
         if (count++ == MAX_CANCELLED_ORDERS) {
           break;
         }

@@ -28,6 +28,7 @@ final class RiskGauges {
     addLimit("duplicate_windows", state.duplicates::getCount, settings::getMaxWindows);
     addGauge("risk_order_rows", state.tables.orders()::size);
     addGauge("risk_order_table_rows", state.orders::getRowCount);
+    addGauge("risk_split_sweep_active", () -> Long.signum(settings.splitPhase.get()));
     addGauge("risk_listed_instruments", settings.listedCount::get);
     addGauge("risk_stale_prices", alerts::getStalePriceCount);
     addGauge("risk_accounts_over_limit", alerts::getExceededAccountCount);

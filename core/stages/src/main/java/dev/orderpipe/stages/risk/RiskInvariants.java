@@ -104,7 +104,7 @@ final class RiskInvariants {
     for (int ordinal = table.findOccupiedOrdinal(0);
         ordinal != ABSENT;
         ordinal = table.findOccupiedOrdinal(ordinal + 1)) {
-      int row = position.moveTo(table.getRowAt(ordinal)).getRow();
+      int row = position.moveTo(ordinal).getRow();
       Invariants.check(
           (position.getQuantity() > 0
                   || (position.getOrderCount() > 0 && position.getCollateral() == 0))
@@ -124,7 +124,7 @@ final class RiskInvariants {
   private void checkInstruments() {
     Instruments symbol = state.instruments;
     for (int ordinal = 0; ordinal < symbol.getRowCount(); ordinal++) {
-      symbol.moveToOrdinal(ordinal);
+      symbol.moveTo(ordinal);
       compareSum(Aggregate.SYMBOL_REFERENCES, symbol.getRow(), 0, symbol.getReferenceCount());
       addToSum(Aggregate.LISTED_SYMBOLS, 0, 0, symbol.isListed() ? 1 : 0);
     }
@@ -134,8 +134,10 @@ final class RiskInvariants {
   private void checkAccounts() {
     Accounts account = state.accounts;
     long firmExposure = 0;
-    for (int ordinal = 0; ordinal < account.getCount(); ordinal++) {
-      account.moveToOrdinal(ordinal);
+    for (int ordinal = 0; ordinal < account.getRowCount(); ordinal++) {
+      if (!account.moveToOccupiedRow(ordinal)) {
+        continue;
+      }
       int row = account.getRow();
       for (int lifetime = 0; lifetime < LIFETIME_COUNT; lifetime++) {
         compareSum(Aggregate.OPEN_VALUE, row, lifetime, account.computeOpenValue(lifetime));
@@ -169,9 +171,10 @@ final class RiskInvariants {
   }
 
   private void checkGroups() {
-    for (int ordinal = 0; ordinal < state.groups.getCount(); ordinal++) {
-      int row = state.tables.groups().getRowAt(ordinal);
-      compareSum(Aggregate.GROUP_EXPOSURE, row, 0, state.groups.computeExposure(row));
+    for (int row = 0; row < state.tables.groups().getRowCount(); row++) {
+      boolean isOccupied = state.groups.moveTo(row).getValue(0) != 0;
+      compareSum(
+          Aggregate.GROUP_EXPOSURE, row, 0, isOccupied ? state.groups.computeExposure(row) : 0);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.orderpipe.stages.risk;
 
 import dev.orderpipe.protocol.Partitions;
+import dev.orderpipe.protocol.partition.HashRange;
 import dev.orderpipe.stages.table.LongTable;
 import java.util.Arrays;
 
@@ -61,6 +62,22 @@ final class RiskSettings {
   /** Of {@link FormerNames}. */
   final Setting formerNameOrdinal;
 
+  // The hashes that splits have left to this partition. The last one is stored as its complement.
+  private final Setting firstHash;
+  private final Setting lastHashComplement;
+
+  // SplitSweeper
+  final Setting splitPhase;
+  final Setting splitRow;
+
+  // BudgetDivision
+  final Setting isDividingBudget;
+  final Setting siblingBudget;
+  final Setting withheldBudget;
+  final Setting[] forkCloseSequences = new Setting[OrderExpiry.LIFETIME_COUNT];
+
+  private HashRange range;
+
   /** {@code table} has been loaded. */
   RiskSettings(LongTable table) {
     partition = new Setting(table, 1);
@@ -83,6 +100,15 @@ final class RiskSettings {
     Arrays.setAll(recallSequences, lifetime -> new Setting(table, 20 + lifetime));
     shortFillOrdinal = new Setting(table, 23);
     formerNameOrdinal = new Setting(table, 24);
+    firstHash = new Setting(table, 40);
+    lastHashComplement = new Setting(table, 41);
+    splitPhase = new Setting(table, 42);
+    splitRow = new Setting(table, 43);
+    isDividingBudget = new Setting(table, 44);
+    siblingBudget = new Setting(table, 45);
+    withheldBudget = new Setting(table, 46);
+    Arrays.setAll(forkCloseSequences, lifetime -> new Setting(table, 47 + lifetime));
+    range = new HashRange(firstHash.get(), ~lastHashComplement.get());
   }
 
   static boolean hasRoom(LongTable table, long limit, boolean mayUseReserve) {
@@ -95,7 +121,19 @@ final class RiskSettings {
   }
 
   boolean isInPartition(long account) {
-    return Partitions.getPartition(account, (int) partitionCount.get()) == partition.get();
+    return Partitions.getPartition(account, (int) partitionCount.get()) == partition.get()
+        && !hasMoved(account);
+  }
+
+  /** Returns whether a split has given this account or group to another partition. */
+  boolean hasMoved(long account) {
+    return !range.containsAccount(account);
+  }
+
+  void setRange(HashRange range) {
+    this.range = range;
+    firstHash.set(range.firstHash());
+    lastHashComplement.set(~range.lastHash());
   }
 
   /** Returns whether a table of accounts or of their controls may not grow any further. */

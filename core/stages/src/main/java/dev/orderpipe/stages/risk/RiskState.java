@@ -13,6 +13,7 @@ final class RiskState {
   final RiskSettings settings;
   final OrderExpiry expiry;
   final FirmExposure firm = new FirmExposure();
+  final BudgetDivision division;
   final Groups groups;
   final Accounts accounts;
   final FillTotals fills;
@@ -28,6 +29,7 @@ final class RiskState {
     this.tables = tables;
     settings = new RiskSettings(tables.settings());
     expiry = new OrderExpiry(settings);
+    division = new BudgetDivision(settings);
     groups = new Groups(tables.groups(), expiry);
     accounts = new Accounts(tables.accounts(), settings, expiry, groups, firm);
     fills = new FillTotals(tables.fillTotals(), settings);
@@ -48,8 +50,10 @@ final class RiskState {
   void forEachAccount(AccountVisitor visitor) {
     Positions position = createPositionCursor();
     Buffer symbol = new Buffer(Limits.MAX_SYMBOL_LENGTH);
-    for (int ordinal = 0; ordinal < accounts.getCount(); ordinal++) {
-      accounts.moveToOrdinal(ordinal);
+    for (int ordinal = 0; ordinal < accounts.getRowCount(); ordinal++) {
+      if (!accounts.moveToOccupiedRow(ordinal) || settings.hasMoved(accounts.getAccount())) {
+        continue;
+      }
       accounts.visitAccount(visitor);
       for (int row = accounts.getFirstPositionRow(); row != ABSENT; row = position.getNextRow()) {
         position.moveTo(row);

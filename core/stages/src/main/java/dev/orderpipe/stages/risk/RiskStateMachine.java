@@ -2,6 +2,7 @@ package dev.orderpipe.stages.risk;
 
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.partition.SplitCommit;
 import dev.orderpipe.protocol.record.AccountStatus;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
@@ -44,6 +45,7 @@ public final class RiskStateMachine implements StateMachine {
   private final VenueRules venueRules;
   private final Ledger ledger;
   private final OrderSweeper sweeper;
+  private final SplitSweeper splitSweeper;
   private final RiskCommands commands;
   private final RiskQueries queries;
   private final RiskAlerts alerts;
@@ -64,6 +66,7 @@ public final class RiskStateMachine implements StateMachine {
     venueRules = new VenueRules(state);
     ledger = new Ledger(state);
     sweeper = new OrderSweeper(tables.orders(), tables.accounts(), state.orders, state.settings);
+    splitSweeper = new SplitSweeper(state);
     commands = new RiskCommands(state);
     queries = new RiskQueries(state);
     alerts = new RiskAlerts(environment.getClock(), state);
@@ -169,6 +172,7 @@ public final class RiskStateMachine implements StateMachine {
       long sequence = request.sequence;
       if ((sequence & (OrderSweeper.STEP_INTERVAL - 1)) == 0) {
         sweeper.runStep(sequence);
+        splitSweeper.runStep(sequence);
       }
       stateHashes[start + i] = tables.getContentHash();
     }
@@ -274,6 +278,8 @@ public final class RiskStateMachine implements StateMachine {
       case CONFIGURE -> commands.applyConfigure(input);
       case OPEN_ORDER_LIMIT -> commands.applyOpenOrderLimit(input);
       case DAYS_CHANGED -> commands.applyDaysChanged(input);
+      case SPLIT_COMMITTED ->
+          splitSweeper.beginSweep(SplitCommit.decodeRecord(input), input.getSequence());
       case CHECKPOINT -> tableSet.countCheckpoint();
       case ACTIVATE_VERSION -> {}
       default -> {

@@ -180,3 +180,10 @@ A gateway that loses its link to the leader sends through a follower, and stays 
 
 Other programs saturate the spare that has taken a risk replica, at 50,000 requests/s. In three runs the slot moved again after
 31.6, 31.5 and 32.1 s, and no request was refused. Emulated spares all measure their host's load, so this does not test the choice of the spare.
+
+## A leader that a surge makes slow
+
+On [separate machines](separate-machines.md), a step to 1,600,000 requests/s made the leader hand over twice, before any gateway had refused a request and reported saturation. Each change cost 100 to 170 ms.
+The leader does more than a follower, so at the capacity its round trips are always longer. `SurgeDetector` now compares the log's rate since the member was last fast with that of its last whole fast second.
+From 1.25 times that, the load explains the slowness, and the leader stays for up to 30 s, unless gateways refuse requests because the partition has slowed down.
+The thread's CPU time would be the more direct signal, but it includes spinning and misses a saturated tunnel or link. Only `SlowLeaderTest` has checked the rule, and a load that stays near the capacity can still cause a handover.

@@ -55,6 +55,29 @@ class SlowLeaderTest extends GroupScenario {
   }
 
   @Test
+  void leaderThatBecomesSlowWithASurgeKeepsItsViewUntilTheSurgeEnds() {
+    runLoad(1000);
+    group.useFullSizeEntries();
+    setDelay(leader, 2, 2);
+    runHeavyLoad(2000);
+    assertThat(second.log.isSlow(leader.slot)).isTrue();
+    assertThat(leader.log.getView()).isEqualTo(firstView);
+
+    runLoad(5000);
+    assertThat(group.getLeader()).isSameAs(second);
+  }
+
+  @Test
+  void leaderThatBecomesSlowUnderASteadyHeavyLoadHandsOver() {
+    group.useFullSizeEntries();
+    runHeavyLoad(2000);
+    setDelay(leader, 2, 2);
+    runHeavyLoad(1000);
+
+    assertThat(group.getLeader()).isSameAs(second);
+  }
+
+  @Test
   void leaderWithASlowDiskHandsOverOnce() {
     leader.dataDisk.setLatency(Duration.ofMillis(4), Duration.ofMillis(6));
     assertOneHandover();
@@ -224,6 +247,13 @@ class SlowLeaderTest extends GroupScenario {
   private void setDelay(TestMember member, int minMillis, int maxMillis) {
     group.network.setOutboundDelay(
         member.name, Duration.ofMillis(minMillis), Duration.ofMillis(maxMillis));
+  }
+
+  private void runHeavyLoad(int milliseconds) {
+    for (int elapsed = 0; elapsed < milliseconds; elapsed++) {
+      group.offerEntries(4);
+      group.runForMillis(1);
+    }
   }
 
   private void runLoad(int milliseconds) {

@@ -43,6 +43,11 @@ final class EntryCache {
     return firstIndex;
   }
 
+  /** Returns the total length of the entries since the start, without the truncated ones. */
+  long getTotalBytes() {
+    return endPosition;
+  }
+
   long getLastIndex() {
     return lastIndex;
   }

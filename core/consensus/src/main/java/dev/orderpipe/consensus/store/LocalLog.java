@@ -37,6 +37,11 @@ public final class LocalLog {
     return cache.getLastIndex();
   }
 
+  /** Returns a total of the entries' lengths, of which only differences have a meaning. */
+  public long getTotalBytes() {
+    return cache.getTotalBytes();
+  }
+
   public long getCommitIndex() {
     return commitIndex;
   }

@@ -23,6 +23,7 @@ public final class SlownessDetector {
   /** One pause can raise the means of two windows. */
   private static final double MAX_EVIDENCE_PER_WINDOW = 0.25;
 
+  private static final double MAX_FAST_EVIDENCE = 2 * MAX_EVIDENCE_PER_WINDOW;
   private static final double RECOVERED_EVIDENCE = 0.1;
   private static final double EVIDENCE_DECAY_NS = 400e6;
   private static final long MIN_PROBATION_NS = TimeUnit.SECONDS.toNanos(3);
@@ -32,6 +33,7 @@ public final class SlownessDetector {
   private static final long MIN_FAST_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final HandoverBudget budget = new HandoverBudget();
+  private final SurgeDetector surges = new SurgeDetector();
   private final MemberContext context;
   private final Members members;
   private final long minExcessMicros;
@@ -76,7 +78,7 @@ public final class SlownessDetector {
     if (selection.areRequestsRefused()) {
       return selection.hasFastSuccessor(/* acceptsRecentlySlow= */ true);
     }
-    if (selection.isSaturated()) {
+    if (selection.isSaturated() || surges.isSurge()) {
       return false;
     }
     long nowNs = context.clock().getNowNs();
@@ -106,6 +108,7 @@ public final class SlownessDetector {
         earliestHandoverNs = 0;
       }
     }
+    surges.recordWindow(evidence < MAX_FAST_EVIDENCE, context.getLog().getTotalBytes(), nowNs);
     updateVerdict(excessMicros, nowNs);
   }
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.protocol.auth.Key;
-import dev.orderpipe.protocol.slot.SlotAuthenticators;
+import dev.orderpipe.protocol.slot.SlotCiphers;
 import dev.orderpipe.protocol.slot.SlotDatagram;
 import dev.orderpipe.protocol.slot.SlotMessage;
 import dev.orderpipe.protocol.slot.SlotTable;
@@ -32,7 +32,7 @@ class SharedSocketTest {
     Key key = Key.generate(simulation.createRandom());
     byte[] data =
         new SlotDatagram(partition, GATEWAY_ID, new SlotMessage.TableUpdate(SlotTable.INITIAL))
-            .encode(/* clusterId= */ 1, new SlotAuthenticators(_ -> key));
+            .encode(/* clusterId= */ 1, new SlotCiphers(_ -> key));
 
     try (SharedSocket socket = new SharedSocket(receiver, () -> PARTITION_COUNT, partitions::add)) {
       openSocket("node").send(receiver.getLocalAddress(), data, 0, data.length);

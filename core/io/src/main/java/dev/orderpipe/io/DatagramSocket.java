@@ -5,7 +5,7 @@ import java.util.List;
 
 /** A non-blocking UDP socket, used by the polling thread only. */
 public interface DatagramSocket extends AutoCloseable {
-  /** Consumes one datagram, whose bytes are valid only during the call. */
+  /** Consumes one datagram, whose bytes are valid only during the call. It may overwrite them. */
   interface Receiver {
     void onDatagram(InetSocketAddress source, byte[] data, int offset, int length);
   }

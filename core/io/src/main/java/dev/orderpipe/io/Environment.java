@@ -54,9 +54,14 @@ public interface Environment {
     return null;
   }
 
-  /** Returns the fastest implementation that this environment has. */
+  /** Returns the fastest implementation that this environment has. Thread-safe. */
   default Sha256 createSha256() {
     return new JdkSha256();
+  }
+
+  /** Returns the fastest implementation that this environment has. Thread-safe. */
+  default AesCtr createAesCtr() {
+    return new JdkAesCtr();
   }
 
   /** Returns a GMAC that allocates nothing per tag, or null if this environment has none. */

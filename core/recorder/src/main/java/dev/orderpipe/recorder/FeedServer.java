@@ -77,9 +77,9 @@ final class FeedServer implements Network.BulkHandler {
         ThreadLocal.withInitial(
             () ->
                 new Scratch(
-                    FeedEnvelope.forRequests(context.feedKey(), context.transportSettings()),
+                    FeedEnvelope.forRequests(environment, context.feedKey(), context.transportSettings()),
                     new ResponseEncoder(
-                        FeedEnvelope.forResponses(context.feedKey(), context.transportSettings()),
+                        FeedEnvelope.forResponses(environment, context.feedKey(), context.transportSettings()),
                         ring,
                         sentBytes),
                     new BulkMessage(),
@@ -136,7 +136,7 @@ final class FeedServer implements Network.BulkHandler {
     }
     return new FetchRequestDecoder()
         .wrap(
-            new Buffer(bytes),
+            new Buffer(body.getArray()),
             body.getOffset(),
             body.getLength(),
             FetchRequestDecoder.SCHEMA_VERSION);

@@ -1,5 +1,6 @@
 package dev.orderpipe.warmup;
 
+import dev.orderpipe.io.AesCtr;
 import dev.orderpipe.io.AsyncWriter;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
@@ -57,6 +58,11 @@ record PrivateEnvironment(
   @Override
   public Sha256 createSha256() {
     return system.createSha256();
+  }
+
+  @Override
+  public AesCtr createAesCtr() {
+    return system.createAesCtr();
   }
 
   @Override

@@ -42,7 +42,7 @@ final class SimulatedSocket implements DatagramSocket {
       Datagram datagram = received.remove();
       bufferedBytes -= datagram.data.length;
       process.chargeDatagram();
-      receiver.onDatagram(datagram.source, datagram.data, 0, datagram.data.length);
+      receiver.onDatagram(datagram.source, datagram.data.clone(), 0, datagram.data.length);
     }
     if (!received.isEmpty()) {
       process.wakeUp();

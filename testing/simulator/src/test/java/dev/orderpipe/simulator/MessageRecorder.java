@@ -35,7 +35,7 @@ final class MessageRecorder implements SimulatedNetwork.Filter {
   public boolean acceptDatagram(String sourceName, String targetName, byte[] data) {
     Decoder decoder = decodersByProcess.get(targetName);
     if (decoder != null && decodersByProcess.containsKey(sourceName)) {
-      datagram.data = data;
+      datagram.data = data.clone();
       recordMessages(decoder);
     }
     return true;

@@ -87,8 +87,8 @@ public final class FeedClient {
     this.feedKey = feedKey;
     this.subscriberId = subscriberId;
     this.site = site;
-    requests = FeedEnvelope.forRequests(feedKey, settings);
-    responses = FeedEnvelope.forResponses(feedKey, settings);
+    requests = FeedEnvelope.forRequests(environment, feedKey, settings);
+    responses = FeedEnvelope.forResponses(environment, feedKey, settings);
   }
 
   /** Returns a client for another thread, which shares the subscriber ID and the addresses. */

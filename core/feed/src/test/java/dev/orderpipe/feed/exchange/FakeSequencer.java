@@ -1,5 +1,6 @@
 package dev.orderpipe.feed.exchange;
 
+import dev.orderpipe.io.Environment;
 import dev.orderpipe.feed.format.BlockEncoder;
 import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.feed.format.RecordBlocks;
@@ -43,10 +44,12 @@ final class FakeSequencer implements Network.BulkHandler {
   volatile TicketTable tickets = new TicketTable(1);
 
   private final Map<Long, List<Long>> digestsByFork = new HashMap<>();
-  private final Key key;
+  private final Environment environment;
+private final Key key;
   private final TransportSettings settings;
 
-  FakeSequencer(Key key, TransportSettings settings) {
+  FakeSequencer(Environment environment, Key key, TransportSettings settings) {
+this.environment = environment;
     this.key = key;
     this.settings = settings;
   }
@@ -55,19 +58,19 @@ final class FakeSequencer implements Network.BulkHandler {
   public void handle(byte[] request, BulkMessage response) throws IOException {
     BulkMessage message = new BulkMessage();
     message.append(request);
-    long nonce = FeedEnvelope.forRequests(key, settings).openMessage(message);
+    long nonce = FeedEnvelope.forRequests(environment, key, settings).openMessage(message);
     long sequence =
-        new Buffer(request)
+        new Buffer(message.getArray())
             .getLong(message.getOffset() + FetchRequestDecoder.sequenceEncodingOffset());
     long ticket =
-        new Buffer(request)
+        new Buffer(message.getArray())
             .getLong(message.getOffset() + FetchRequestDecoder.ticketEncodingOffset());
     boolean waits =
-        new Buffer(request)
+        new Buffer(message.getArray())
                 .getShort(message.getOffset() + FetchRequestDecoder.maxWaitMsEncodingOffset())
             != 0;
     LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
-    FeedEnvelope envelope = FeedEnvelope.forResponses(key, settings);
+    FeedEnvelope envelope = FeedEnvelope.forResponses(environment, key, settings);
     if (ticket == TicketTable.NO_TICKET) {
       envelope.beginMessage(response, nonce);
       int offset = response.claim(Long.BYTES);

@@ -53,7 +53,7 @@ class LiveReceiversTest {
     }
     Key key = Key.generate(environment.getRandom());
     TransportSettings settings = new TransportSettings(42, 0, addresses, 1472);
-    listeners.forEach(_ -> sequencers.add(new FakeSequencer(key, settings)));
+    listeners.forEach(_ -> sequencers.add(new FakeSequencer(environment, key, settings)));
     client = new FeedClient(environment, settings, key);
     reader = new FeedReader(client, 1, 0);
     reader.enableLiveReceivers();

@@ -46,7 +46,7 @@ final class OpenSslGmac implements Gmac {
     try {
       return new OpenSslGmac();
     } catch (IllegalArgumentException e) {
-      LOG.warn("Large datagrams are authenticated more slowly: {}", e.getMessage());
+      LOG.warn("Datagrams are encrypted and authenticated more slowly: {}", e.getMessage());
       return null;
     }
   }

@@ -1,5 +1,6 @@
 package dev.orderpipe.io.system;
 
+import dev.orderpipe.io.AesCtr;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.AsyncWriter;
 import dev.orderpipe.io.Clock;
@@ -259,6 +260,12 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   public Sha256 createSha256() {
     Sha256 sha256 = usesNativeCalls ? OpenSslSha256.tryCreate() : null;
     return sha256 == null ? Environment.super.createSha256() : sha256;
+  }
+
+  @Override
+  public AesCtr createAesCtr() {
+    AesCtr aes = usesNativeCalls ? OpenSslAesCtr.tryCreate() : null;
+    return aes == null ? Environment.super.createAesCtr() : aes;
   }
 
   @Override

@@ -8,21 +8,18 @@ import java.util.Arrays;
  * Signs and verifies with HMAC-SHA256 (RFC 2104), truncated to 128 bits. Not thread-safe. It calls
  * SHA-256 itself because {@link javax.crypto.Mac} allocates for every tag.
  */
-public final class Authenticator {
-  public static final int TAG_BYTES = 16;
+final class Authenticator {
+  static final int TAG_BYTES = 16;
 
   private final Sha256 sha256;
   private final byte[] innerState;
   private final byte[] outerState;
   private final byte[] computedTag = new byte[Sha256.HASH_BYTES];
 
-  /** A tag is valid only for the same {@code key} and {@code purpose}. */
-  public Authenticator(Key key, String purpose) {
-    this(new JdkSha256(), key, purpose);
-  }
+  
 
-  /** The authenticators of one thread can share {@code sha256}. */
-  public Authenticator(Sha256 sha256, Key key, String purpose) {
+  /** A tag is valid only for the same {@code key} and {@code purpose}. */
+  Authenticator(Sha256 sha256, Key key, String purpose) {
     this.sha256 = sha256;
     Key derivedKey = key.deriveKey(purpose);
     innerState = sha256.hashFirstBlock(padKey(derivedKey, 0x36));
@@ -30,14 +27,14 @@ public final class Authenticator {
   }
 
   /** Writes the tag directly behind the {@code length} bytes at {@code offset}. */
-  public void sign(byte[] data, int offset, int length) {
+  void sign(byte[] data, int offset, int length) {
 
     computeTag(data, offset, length);
     System.arraycopy(computedTag, 0, data, offset + length, TAG_BYTES);
   }
 
   /** Checks, in constant time, the tag directly behind the {@code length} bytes. */
-  public boolean verify(byte[] data, int offset, int length) {
+  boolean verify(byte[] data, int offset, int length) {
 
     computeTag(data, offset, length);
     return matchesTag(computedTag, data, offset + length);

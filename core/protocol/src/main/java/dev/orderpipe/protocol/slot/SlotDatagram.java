@@ -1,6 +1,6 @@
 package dev.orderpipe.protocol.slot;
 
-import dev.orderpipe.protocol.auth.Authenticator;
+import dev.orderpipe.protocol.auth.SivCipher;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.auth.Principals;
 import java.nio.ByteBuffer;
@@ -9,7 +9,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One authenticated {@link SlotMessage}. Unlike the transport's datagrams it names no slot and has
+ * One encrypted {@link SlotMessage}. Unlike the transport's datagrams it names no slot and has
  * no counter, because its receiver may be a supervisor, a fenced node or a node at an unknown
  * address.
  *
@@ -24,23 +24,27 @@ public record SlotDatagram(int partition, int principal, SlotMessage message) {
 
   private static final int PARTITION_OFFSET = 1 + Long.BYTES;
   private static final int HEADER_BYTES = PARTITION_OFFSET + 2 * Short.BYTES;
-  private static final int MAX_BYTES =
+  
+  /** The header and the message's type, which selects the ID that the header must have. */
+  private static final int CLEAR_BYTES = HEADER_BYTES + 1;
+
+private static final int MAX_BYTES =
       HEADER_BYTES
           + Math.max(1 + SlotTable.MAX_ENCODED_BYTES, SiteMessageCodec.MAX_BYTES)
-          + Authenticator.TAG_BYTES;
+          + SivCipher.TAG_BYTES;
 
   /** Returns the key of {@code principal}, for a process that holds the node key. */
   public static Key deriveKey(Key nodeKey, int principal) {
     return principal == NODES ? nodeKey : nodeKey.deriveClientKey(principal);
   }
 
-  public byte[] encode(long clusterId, SlotAuthenticators authenticators) {
+  public byte[] encode(long clusterId, SlotCiphers ciphers) {
     ByteBuffer output = ByteBuffer.allocate(MAX_BYTES);
     output.order(ByteOrder.LITTLE_ENDIAN).put(FORMAT).putLong(clusterId);
     output.putChar((char) partition).putShort((short) principal);
     SlotMessageCodec.writeMessage(message, output);
-    byte[] data = Arrays.copyOf(output.array(), output.position() + Authenticator.TAG_BYTES);
-    authenticators.getAuthenticator(principal).sign(data, 0, output.position());
+    byte[] data = Arrays.copyOf(output.array(), output.position() + SivCipher.TAG_BYTES);
+    ciphers.getCipher(principal).sealMessage(data, 0, CLEAR_BYTES, output.position());
     return data;
   }
 
@@ -56,11 +60,11 @@ public record SlotDatagram(int partition, int principal, SlotMessage message) {
         : ByteBuffer.wrap(data).order(ByteOrder.LITTLE_ENDIAN).getChar(offset + PARTITION_OFFSET);
   }
 
-  /** Returns null unless the bytes are an authentic, well-formed datagram of the cluster. */
+  /** Decrypts in place. Returns null unless the bytes are an authentic, well-formed datagram of the cluster. */
   public static @Nullable SlotDatagram decode(
-      long clusterId, SlotAuthenticators authenticators, byte[] data, int offset, int length) {
-    int signedLength = length - Authenticator.TAG_BYTES;
-    if (signedLength < HEADER_BYTES || length > MAX_BYTES) {
+      long clusterId, SlotCiphers ciphers, byte[] data, int offset, int length) {
+    int signedLength = length - SivCipher.TAG_BYTES;
+    if (signedLength < CLEAR_BYTES || length > MAX_BYTES) {
       return null;
     }
     ByteBuffer input = ByteBuffer.wrap(data, offset, signedLength).order(ByteOrder.LITTLE_ENDIAN);
@@ -71,7 +75,7 @@ public record SlotDatagram(int partition, int principal, SlotMessage message) {
     int principal = input.getShort();
     boolean authentic =
         (principal == NODES || Principals.isValid(principal))
-            && authenticators.getAuthenticator(principal).verify(data, offset, signedLength);
+            && ciphers.getCipher(principal).openMessage(data, offset, CLEAR_BYTES, signedLength);
     SlotMessage message = authentic ? SlotMessageCodec.readMessage(input) : null;
     return message == null ? null : new SlotDatagram(partition, principal, message);
   }

@@ -1,5 +1,6 @@
 package dev.orderpipe.protocol.auth;
 
+import dev.orderpipe.io.JdkSha256;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -16,12 +17,12 @@ class AuthenticatorTest {
     Mac reference = Mac.getInstance("HmacSHA256");
     reference.init(new SecretKeySpec(key.deriveKey("test").toBytes(), "HmacSHA256"));
     byte[] signed = Arrays.copyOf(message, message.length + Authenticator.TAG_BYTES);
-    Authenticator authenticator = new Authenticator(key, "test");
+    Authenticator authenticator = new Authenticator(new JdkSha256(), key, "test");
 
     authenticator.sign(signed, 0, message.length);
 
     assertThat(signed).endsWith(Arrays.copyOf(reference.doFinal(message), Authenticator.TAG_BYTES));
     assertThat(authenticator.verify(signed, 0, message.length)).isTrue();
-    assertThat(new Authenticator(key, "other").verify(signed, 0, message.length)).isFalse();
+    assertThat(new Authenticator(new JdkSha256(), key, "other").verify(signed, 0, message.length)).isFalse();
   }
 }

@@ -1,5 +1,9 @@
 package dev.orderpipe.protocol.transport;
 
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.Deque;
+import java.util.Objects;
+import dev.orderpipe.protocol.auth.Primitives;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
@@ -8,7 +12,7 @@ import dev.orderpipe.io.Network;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.auth.Authenticator;
+import dev.orderpipe.protocol.auth.SivCipher;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import dev.orderpipe.protocol.transport.codec.EnvelopeEncoder;
 import java.io.Closeable;
@@ -21,7 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * Request-response exchanges between nodes, authenticated with the node key. Thread-safe. A
+ * Request-response exchanges between nodes, encrypted with the node key. Thread-safe. A
  * response is bound to its request and responder. A request is served at most once.
  *
  * <p>After the envelope, a request has the responder's challenge and the time. A response has that
@@ -42,8 +46,12 @@ public final class BulkTransport {
           - ENVELOPE_BYTES
           - REQUEST_HEADER_BYTES
           - BulkCompression.TRAILER_BYTES
-          - Authenticator.TAG_BYTES;
+          - SivCipher.TAG_BYTES;
 
+  /** One per concurrent call. */
+  private final Deque<Primitives> idlePrimitives = new ConcurrentLinkedDeque<>();
+
+  private final Environment environment;
   private final AtomicLong counter = new AtomicLong();
   private final BulkCompression compression = new BulkCompression();
   private final Map<Byte, Network.BulkHandler> clientServices = new ConcurrentHashMap<>();
@@ -62,7 +70,8 @@ public final class BulkTransport {
       Identity identity,
       NodeDirectory directory) {
     replayFilter = new BulkReplayFilter(identity.bootId(), environment.getClock());
-    clock = environment.getClock();
+    this.environment = environment;
+ clock = environment.getClock();
     network = environment.getNetwork();
     metrics = environment.getMetrics();
     this.localAddress = localAddress;
@@ -163,23 +172,31 @@ public final class BulkTransport {
   }
 
   private void sealMessage(BulkMessage message, String purpose) {
-    int signedLength = message.claim(Authenticator.TAG_BYTES);
-    new Authenticator(identity.key(), purpose).sign(message.getArray(), 0, signedLength);
+    int signedLength = message.claim(SivCipher.TAG_BYTES);
+    Primitives primitives = takePrimitives();
+    new SivCipher(primitives, identity.key(), purpose).sealMessage(message.getArray(), 0, ENVELOPE_BYTES, signedLength);
+    idlePrimitives.push(primitives);
   }
 
   private void openMessage(BulkMessage message, String purpose) throws IOException {
-    int signedLength = message.getLength() - Authenticator.TAG_BYTES;
+    int signedLength = message.getLength() - SivCipher.TAG_BYTES;
     Rejection rejection =
         identity.checkEnvelope(readEnvelope(message.getArray()), message.getLength());
-    if (rejection == null
-        && !new Authenticator(identity.key(), purpose)
-            .verify(message.getArray(), 0, signedLength)) {
-      rejection = Rejection.AUTHENTICATION_FAILURE;
+    if (rejection == null) {
+      Primitives primitives = takePrimitives();
+      SivCipher cipher = new SivCipher(primitives, identity.key(), purpose);
+      boolean isAuthentic = cipher.openMessage(message.getArray(), 0, ENVELOPE_BYTES, signedLength);
+      idlePrimitives.push(primitives);
+      rejection = isAuthentic ? null : Rejection.AUTHENTICATION_FAILURE;
     }
     if (rejection != null) {
       throw countRejection(rejection);
     }
-    message.trim(ENVELOPE_BYTES, Authenticator.TAG_BYTES);
+    message.trim(ENVELOPE_BYTES, SivCipher.TAG_BYTES);
+  }
+
+  private Primitives takePrimitives() {
+    return Objects.requireNonNullElseGet(idlePrimitives.poll(), () -> Primitives.create(environment));
   }
 
   private IOException countRejection(Rejection rejection) {
@@ -203,7 +220,7 @@ public final class BulkTransport {
 
   private static String getResponsePurpose(byte[] request) {
     return "bulk response "
-        + HexFormat.of().formatHex(request, 0, ENVELOPE_BYTES + REQUEST_HEADER_BYTES);
+        + HexFormat.of().formatHex(request, request.length - SivCipher.TAG_BYTES, request.length);
   }
 
   private static EnvelopeDecoder readEnvelope(byte[] message) {

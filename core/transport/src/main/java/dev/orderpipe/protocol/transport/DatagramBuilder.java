@@ -2,7 +2,7 @@ package dev.orderpipe.protocol.transport;
 
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.auth.Authenticator;
+import dev.orderpipe.protocol.auth.SivCipher;
 import dev.orderpipe.protocol.transport.codec.EnvelopeEncoder;
 import dev.orderpipe.protocol.transport.codec.FrameEncoder;
 import java.util.Arrays;
@@ -15,7 +15,7 @@ final class DatagramBuilder implements Outbox {
   }
 
   static final int OVERHEAD_BYTES =
-      EnvelopeEncoder.BLOCK_LENGTH + FrameEncoder.BLOCK_LENGTH + Authenticator.TAG_BYTES;
+      EnvelopeEncoder.BLOCK_LENGTH + FrameEncoder.BLOCK_LENGTH + SivCipher.TAG_BYTES;
 
   /** A frame of this type ends the messages of a packet. */
   static final byte PADDING_TYPE = 0;
@@ -58,7 +58,7 @@ final class DatagramBuilder implements Outbox {
 
   @Override
   public int getRemainingLength() {
-    return buffer.capacity() - Authenticator.TAG_BYTES - FrameEncoder.BLOCK_LENGTH - position;
+    return buffer.capacity() - SivCipher.TAG_BYTES - FrameEncoder.BLOCK_LENGTH - position;
   }
 
   @Override
@@ -75,7 +75,7 @@ final class DatagramBuilder implements Outbox {
    * Ends the current packet if a message of {@code length} would take it above {@code maxBytes}.
    */
   void flushUnlessFits(int length, int maxBytes) {
-    if (position + FrameEncoder.BLOCK_LENGTH + length + Authenticator.TAG_BYTES > maxBytes) {
+    if (position + FrameEncoder.BLOCK_LENGTH + length + SivCipher.TAG_BYTES > maxBytes) {
       flush();
     }
   }
@@ -100,6 +100,6 @@ final class DatagramBuilder implements Outbox {
   }
 
   private int getMaxTagOffset() {
-    return buffer.capacity() - Authenticator.TAG_BYTES;
+    return buffer.capacity() - SivCipher.TAG_BYTES;
   }
 }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether a datagram is authentic and new. A rejected datagram changes no stream. */
 final class DatagramVerifier {
-  private final PeerTags tags;
+  private final PeerCiphers ciphers;
   private final NodeDirectory directory;
   private final OverflowFilter overflows;
 
@@ -14,9 +14,9 @@ final class DatagramVerifier {
   private final @Nullable InboundStreams[] sources;
 
   DatagramVerifier(
-      Identity identity, PeerTags tags, NodeDirectory directory, OverflowFilter overflows) {
+      Identity identity, PeerCiphers ciphers, NodeDirectory directory, OverflowFilter overflows) {
     this.overflows = overflows;
-    this.tags = tags;
+    this.ciphers = ciphers;
     this.directory = directory;
     sources = new InboundStreams[identity.getPeerCount()];
   }
@@ -26,7 +26,7 @@ final class DatagramVerifier {
   }
 
   GatewayRanges getRanges() {
-    return tags.getRanges();
+    return ciphers.getRanges();
   }
 
   InboundStreams getStreams(int source) {
@@ -43,11 +43,11 @@ final class DatagramVerifier {
     return streams;
   }
 
-  /** Authenticates a checked envelope and its messages. */
+  /** Decrypts the messages behind a checked envelope in place, and authenticates both. */
   @Nullable Rejection authenticateDatagram(EnvelopeDecoder envelope, int end) {
     int source = envelope.source();
 
-    if (!tags.selectTags(envelope).verify(envelope, end)) {
+    if (!ciphers.selectCipher(envelope).openPacket(envelope, end)) {
       return Rejection.AUTHENTICATION_FAILURE;
     }
     if (Endpoints.isNode(source)

@@ -1,5 +1,6 @@
 package dev.orderpipe.protocol.transport;
 
+import dev.orderpipe.protocol.auth.Primitives;
 import dev.orderpipe.io.Sha256;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
@@ -14,10 +15,10 @@ import org.jspecify.annotations.Nullable;
  * their keys. A node learns from such a datagram that it may answer in the same way.
  */
 final class GatewayRanges {
-  record Range(int firstEndpoint, int extraCount, DatagramTags tags) {}
+  record Range(int firstEndpoint, int extraCount, PacketCipher cipher) {}
 
   private final Identity identity;
-  private final Sha256 sha256;
+  private final Primitives primitives;
 
   // By endpoint.
   private final @Nullable Key[] keyShares;
@@ -30,8 +31,8 @@ final class GatewayRanges {
   /** At a client: one bit for each node that has addressed a single gateway of the range. */
   private int uninformedNodes;
 
-  GatewayRanges(Identity identity, Sha256 sha256) {
-    this.sha256 = sha256;
+  GatewayRanges(Identity identity, Primitives primitives) {
+    this.primitives = primitives;
     this.identity = identity;
     int endpointCount = identity.isNode() ? Endpoints.COUNT : 0;
     keyShares = new Key[endpointCount];
@@ -52,7 +53,7 @@ final class GatewayRanges {
               .mapToObj(this::getKeyShare)
               .toList();
       candidate =
-          new Range(firstEndpoint, extraCount, new DatagramTags(sha256, Key.combine(shares), null));
+          new Range(firstEndpoint, extraCount, new PacketCipher(primitives, Key.combine(shares), null));
     }
     return candidate;
   }

@@ -1,7 +1,7 @@
 package dev.orderpipe.protocol.transport;
 
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.auth.Authenticator;
+import dev.orderpipe.protocol.auth.SivCipher;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import dev.orderpipe.protocol.transport.codec.EnvelopeEncoder;
@@ -68,7 +68,7 @@ record Identity(
 
   /** Checks everything but the tag of a datagram or bulk message of {@code length} bytes. */
   @Nullable Rejection checkEnvelope(EnvelopeDecoder envelope, int length) {
-    if (length < EnvelopeDecoder.BLOCK_LENGTH + Authenticator.TAG_BYTES) {
+    if (length < EnvelopeDecoder.BLOCK_LENGTH + SivCipher.TAG_BYTES) {
       return Rejection.MALFORMED;
     }
     if (envelope.formatVersion() != FORMAT_VERSION) {

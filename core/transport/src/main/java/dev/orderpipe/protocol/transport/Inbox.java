@@ -5,7 +5,7 @@ import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.auth.Authenticator;
+import dev.orderpipe.protocol.auth.SivCipher;
 import dev.orderpipe.protocol.slot.SlotDatagram;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import dev.orderpipe.protocol.transport.codec.FrameDecoder;
@@ -90,7 +90,7 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
     Rejection rejection = identity.checkEnvelope(envelope, length);
     return rejection != null
         ? rejection
-        : acceptMessages(offset + length - Authenticator.TAG_BYTES);
+        : acceptMessages(offset + length - SivCipher.TAG_BYTES);
   }
 
   private @Nullable Rejection acceptMessages(int end) {

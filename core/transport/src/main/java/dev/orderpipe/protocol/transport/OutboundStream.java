@@ -4,7 +4,7 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import dev.orderpipe.protocol.transport.codec.EnvelopeEncoder;
 
-/** Numbers and signs the datagrams to one destination. */
+/** Numbers and seals the datagrams to one destination. */
 final class OutboundStream {
   private final EnvelopeEncoder encoder = new EnvelopeEncoder();
   private final EnvelopeDecoder decoder = new EnvelopeDecoder();
@@ -18,11 +18,11 @@ final class OutboundStream {
     this.destination = destination;
   }
 
-  /** Completes the envelope and writes the tags at {@code length}; returns the total length. */
-  int sealDatagram(Buffer datagram, int length, DatagramTags tags, int extraGatewayCount) {
+  /** Completes the envelope encrypts, and writes the tag at {@code length}; returns the total length. */
+  int sealDatagram(Buffer datagram, int length, PacketCipher cipher, int extraGatewayCount) {
     identity.writeEnvelope(encoder.wrap(datagram, 0), destination, ++counter);
     encoder.extraGatewayCount((short) extraGatewayCount);
     decoder.wrap(datagram, 0, EnvelopeDecoder.BLOCK_LENGTH, EnvelopeDecoder.SCHEMA_VERSION);
-    return tags.sign(decoder, length);
+    return cipher.sealPacket(decoder, length);
   }
 }

@@ -5,7 +5,7 @@ import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.auth.Authenticator;
+import dev.orderpipe.protocol.auth.SivCipher;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import java.net.InetSocketAddress;
 import java.util.Objects;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Outboxes {
   private final DatagramSocket socket;
   private final Identity identity;
-  private final PeerTags tags;
+  private final PeerCiphers ciphers;
   private final NodeDirectory directory;
   private final PacketSplitter splitter;
   private final AtomicLong sentDatagrams;
@@ -43,17 +43,17 @@ final class Outboxes {
   Outboxes(
       DatagramSocket socket,
       Identity identity,
-      PeerTags tags,
+      PeerCiphers ciphers,
       NodeDirectory directory,
       Metrics metrics) {
     this.socket = socket;
     this.identity = identity;
-    this.tags = tags;
+    this.ciphers = ciphers;
     this.directory = directory;
     splitter = new PacketSplitter(identity.settings());
     streams = new OutboundStream[identity.getPeerCount()];
     rangeStreams = new OutboundStream[identity.getPeerCount()];
-    range = tags.getRanges().findOwnRange();
+    range = ciphers.getRanges().findOwnRange();
     selectedGatewayId = Endpoints.toPrincipal(identity.endpoint());
     clientAddress = socket.getLocalAddress();
     sentDatagrams = metrics.register("transport_sent_datagrams_total");
@@ -91,7 +91,7 @@ final class Outboxes {
   }
 
   Outbox getClientOutbox(int endpoint, InetSocketAddress address) {
-    return getClientOutbox(endpoint, address, tags.getRanges().findRange(endpoint, address));
+    return getClientOutbox(endpoint, address, ciphers.getRanges().findRange(endpoint, address));
   }
 
   /** Addresses the sender of an authentic client datagram, under that datagram's key. */
@@ -99,7 +99,7 @@ final class Outboxes {
     int source = envelope.source();
     int extraCount = envelope.extraGatewayCount();
     return getClientOutbox(
-        source, address, extraCount == 0 ? null : tags.getRanges().getRange(source, extraCount));
+        source, address, extraCount == 0 ? null : ciphers.getRanges().getRange(source, extraCount));
   }
 
   private Outbox getClientOutbox(
@@ -128,7 +128,7 @@ final class Outboxes {
 
   /** Sends in descending endpoint order, which puts replies and batches before reports. */
   void flush() {
-    GatewayRanges ranges = tags.getRanges();
+    GatewayRanges ranges = ciphers.getRanges();
     for (int node = ranges.pollUninformedNode(); node >= 0; node = ranges.pollUninformedNode()) {
       getSelectingOutbox(node).appendSelector(0);
     }
@@ -176,7 +176,7 @@ final class Outboxes {
   /** Returns the new end of the messages. */
   private int compressIfSplit(Buffer packet, int end) {
     TransportSettings settings = identity.settings();
-    if (!settings.compressesBursts() || end + Authenticator.TAG_BYTES <= settings.datagramBytes()) {
+    if (!settings.compressesBursts() || end + SivCipher.TAG_BYTES <= settings.datagramBytes()) {
       return end;
     }
     if (compressor == null) {
@@ -204,8 +204,8 @@ final class Outboxes {
       table[endpoint] = stream;
     }
     return peerRange == null
-        ? stream.sealDatagram(datagram, length, tags.getTags(endpoint), 0)
-        : stream.sealDatagram(datagram, length, peerRange.tags(), peerRange.extraCount());
+        ? stream.sealDatagram(datagram, length, ciphers.getCipher(endpoint), 0)
+        : stream.sealDatagram(datagram, length, peerRange.cipher(), peerRange.extraCount());
   }
 
   private void send(InetSocketAddress target, Buffer datagram, int length) {

@@ -7,7 +7,7 @@ import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.site.Site;
 import dev.orderpipe.protocol.site.SiteMap;
 import dev.orderpipe.protocol.slot.SiteMessage;
-import dev.orderpipe.protocol.slot.SlotAuthenticators;
+import dev.orderpipe.protocol.slot.SlotCiphers;
 import dev.orderpipe.protocol.slot.SlotDatagram;
 import dev.orderpipe.protocol.slot.SlotMessage;
 import dev.orderpipe.protocol.slot.SlotMessage.ReplaceRequest;
@@ -44,7 +44,7 @@ public final class SlotChannel {
   private static final long GATEWAY_REQUEST_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long SEARCH_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private final SlotAuthenticators authenticators = new SlotAuthenticators(this::getKey);
+  private final SlotCiphers ciphers = new SlotCiphers(this::getKey);
   private final Identity identity;
   private final NodeDirectory directory;
 
@@ -206,7 +206,7 @@ public final class SlotChannel {
     SlotDatagram datagram =
         SlotDatagram.decode(
             getScopeId(SlotDatagram.isSiteMessage(data, offset, length)),
-            authenticators,
+            ciphers,
             data,
             offset,
             length);
@@ -251,7 +251,7 @@ public final class SlotChannel {
   private byte[] encodeMessage(int principal, SlotMessage message) {
     TransportSettings settings = identity.settings();
     return new SlotDatagram(settings.partition(), principal, message)
-        .encode(getScopeId(message instanceof SiteMessage), authenticators);
+        .encode(getScopeId(message instanceof SiteMessage), ciphers);
   }
 
   private long getScopeId(boolean isSiteMessage) {

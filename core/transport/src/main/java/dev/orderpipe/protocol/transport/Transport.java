@@ -11,7 +11,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 
 /**
- * Authenticated, unreliable messages between the nodes and clients of one partition. Used by the
+ * Encrypted, unreliable messages between the nodes and clients of one partition. Used by the
  * polling thread only. The caller owns and closes the socket.
  *
  * <p>A repeated datagram is dropped while the receiver remembers its sender's boot ID. It forgets
@@ -23,7 +23,7 @@ public final class Transport {
 
   private final DatagramSocket socket;
   private final SlotChannel slotChannel;
-  private final PeerTags tags;
+  private final PeerCiphers ciphers;
   private final DatagramVerifier verifier;
   private final Inbox inbox;
   private final Outboxes outboxes;
@@ -37,9 +37,9 @@ public final class Transport {
     NodeDirectory directory = identity.directory();
     slotChannel =
         new SlotChannel((target, data) -> socket.send(target, data, 0, data.length), identity);
-    tags = new PeerTags(environment, identity);
-    verifier = new DatagramVerifier(identity, tags, directory, new OverflowFilter(socket));
-    outboxes = new Outboxes(socket, identity, tags, directory, environment.getMetrics());
+    ciphers = new PeerCiphers(environment, identity);
+    verifier = new DatagramVerifier(identity, ciphers, directory, new OverflowFilter(socket));
+    outboxes = new Outboxes(socket, identity, ciphers, directory, environment.getMetrics());
     identity.activeVersion().setFlushAction(outboxes::flush);
     inbox =
         new Inbox(
@@ -118,7 +118,7 @@ public final class Transport {
    */
   public void deriveGatewayKeys(int gatewayCount) {
     for (int gatewayId = 1; gatewayId <= gatewayCount; gatewayId++) {
-      tags.getTags(Endpoints.ofClient(gatewayId));
+      ciphers.getCipher(Endpoints.ofClient(gatewayId));
       slotChannel.prepareTableUpdate(gatewayId);
     }
   }

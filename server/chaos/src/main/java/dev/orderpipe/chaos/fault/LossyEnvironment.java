@@ -1,5 +1,6 @@
 package dev.orderpipe.chaos.fault;
 
+import dev.orderpipe.io.AesCtr;
 import dev.orderpipe.io.AsyncWriter;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
@@ -32,6 +33,11 @@ public final class LossyEnvironment implements Environment {
   @Override
   public Sha256 createSha256() {
     return delegate.createSha256();
+  }
+
+  @Override
+  public AesCtr createAesCtr() {
+    return delegate.createAesCtr();
   }
 
   @Override

@@ -11,7 +11,7 @@ import dev.orderpipe.node.memory.MemoryBudget;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.protocol.slot.SlotAuthenticators;
+import dev.orderpipe.protocol.slot.SlotCiphers;
 import dev.orderpipe.protocol.slot.SlotDatagram;
 import dev.orderpipe.protocol.slot.SlotMessage;
 import dev.orderpipe.protocol.slot.SlotMessage.HostRequest;
@@ -59,7 +59,7 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
   private final HostMemory memory;
   private final Key nodeKey;
   private final Clock clock;
-  private final SlotAuthenticators authenticators = new SlotAuthenticators(this::getKey);
+  private final SlotCiphers ciphers = new SlotCiphers(this::getKey);
   private final DatagramSocket socket;
   private final DiskSpaceMonitor diskSpace;
   private ClusterConfig config;
@@ -155,7 +155,7 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
   @Override
   public void onDatagram(InetSocketAddress source, byte[] data, int offset, int length) {
     SlotDatagram request =
-        SlotDatagram.decode(config.getSiteId(), authenticators, data, offset, length);
+        SlotDatagram.decode(config.getSiteId(), ciphers, data, offset, length);
     if (request == null || request.partition() >= config.getPartitionCount()) {
       return;
     }
@@ -163,7 +163,7 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
     if (answer != null) {
       byte[] response =
           new SlotDatagram(request.partition(), request.principal(), answer)
-              .encode(config.getSiteId(), authenticators);
+              .encode(config.getSiteId(), ciphers);
       socket.send(source, response, 0, response.length);
     }
   }

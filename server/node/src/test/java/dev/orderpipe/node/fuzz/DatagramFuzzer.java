@@ -1,10 +1,11 @@
 package dev.orderpipe.node.fuzz;
 
+import dev.orderpipe.protocol.auth.Primitives;
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.auth.Authenticator;
+import dev.orderpipe.protocol.auth.SivCipher;
 import dev.orderpipe.protocol.control.CloseSessionEncoder;
 import dev.orderpipe.protocol.control.OpenSessionEncoder;
 import dev.orderpipe.protocol.control.ReplyNakEncoder;
@@ -87,9 +88,9 @@ public final class DatagramFuzzer {
     header.put(SlotDatagram.FORMAT).putLong(FuzzedCluster.CLUSTER_ID).putShort((short) 0);
     header.putShort((short) principal).put((byte) input.readChoice(8));
     int length = header.position() + readBytes(header.position());
-    new Authenticator(cluster.deriveClientKey(principal), "slot datagram")
-        .sign(body.byteArray(), 0, length);
-    sendDatagram(length + Authenticator.TAG_BYTES);
+    new SivCipher(Primitives.createPortable(), cluster.deriveClientKey(principal), "slot datagram")
+        .sealMessage(body.byteArray(), 0, header.position(), length);
+    sendDatagram(length + SivCipher.TAG_BYTES);
   }
 
   private void sendDatagram(int length) {

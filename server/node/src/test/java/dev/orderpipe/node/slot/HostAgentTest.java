@@ -8,7 +8,7 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.Placement;
-import dev.orderpipe.protocol.slot.SlotAuthenticators;
+import dev.orderpipe.protocol.slot.SlotCiphers;
 import dev.orderpipe.protocol.slot.SlotDatagram;
 import dev.orderpipe.protocol.slot.SlotMessage;
 import dev.orderpipe.protocol.slot.SlotMessage.HostRequest;
@@ -34,7 +34,7 @@ class HostAgentTest {
 
   private final Simulation simulation = new Simulation(1);
   private final Key key = Key.generate(simulation.createRandom());
-  private final SlotAuthenticators authenticators = new SlotAuthenticators(_ -> key);
+  private final SlotCiphers ciphers = new SlotCiphers(_ -> key);
   private final SimulatedDisk disk = simulation.createDisk();
   private final HostAgent agent;
   private final DatagramSocket leader;
@@ -95,7 +95,7 @@ class HostAgentTest {
   private SlotMessage requestRiskSlot(long openOrderCapacity) throws IOException {
     HostRequest request = new HostRequest(NONCE, NodeId.of(Role.RISK, 0), 8, openOrderCapacity);
     byte[] bytes =
-        new SlotDatagram(0, SlotDatagram.NODES, request).encode(CONFIG.clusterId(), authenticators);
+        new SlotDatagram(0, SlotDatagram.NODES, request).encode(CONFIG.clusterId(), ciphers);
     leader.send(CONFIG.refill().getSupervisorAddress(SPARE), bytes, 0, bytes.length);
     leader.flush();
     simulation.runFor(Duration.ofMillis(100));
@@ -103,7 +103,7 @@ class HostAgentTest {
     leader.receive(
         (_, data, offset, length) ->
             responses.add(
-                SlotDatagram.decode(CONFIG.clusterId(), authenticators, data, offset, length)),
+                SlotDatagram.decode(CONFIG.clusterId(), ciphers, data, offset, length)),
         1);
     return responses.getFirst().message();
   }

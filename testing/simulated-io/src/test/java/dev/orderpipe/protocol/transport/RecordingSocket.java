@@ -33,7 +33,7 @@ final class RecordingSocket implements DatagramSocket {
   @Override
   public int receive(Receiver receiver, int limit) {
     int count = waitingDatagrams.size();
-    waitingDatagrams.forEach(data -> receiver.onDatagram(source, data, 0, data.length));
+    waitingDatagrams.forEach(data -> receiver.onDatagram(source, data.clone(), 0, data.length));
     waitingDatagrams.clear();
     return count;
   }

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Principals;
-import dev.orderpipe.protocol.slot.SlotAuthenticators;
+import dev.orderpipe.protocol.slot.SlotCiphers;
 import dev.orderpipe.protocol.slot.SlotDatagram;
 import dev.orderpipe.protocol.slot.SlotMessage;
 import dev.orderpipe.protocol.slot.SlotMessage.ReplaceRequest;
@@ -144,6 +144,6 @@ class SlotChannelTest {
     return new SlotDatagram(0, principal, message)
         .encode(
             SETTINGS.clusterId(),
-            new SlotAuthenticators(_ -> SlotDatagram.deriveKey(NODE_KEY, principal)));
+            new SlotCiphers(_ -> SlotDatagram.deriveKey(NODE_KEY, principal)));
   }
 }

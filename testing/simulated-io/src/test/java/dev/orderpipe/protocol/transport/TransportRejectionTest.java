@@ -1,12 +1,13 @@
 package dev.orderpipe.protocol.transport;
 
+import dev.orderpipe.protocol.auth.Primitives;
 import static dev.orderpipe.protocol.transport.TestEndpoint.NODE_KEY;
 import static dev.orderpipe.protocol.transport.TestEndpoint.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.auth.Authenticator;
+import dev.orderpipe.protocol.auth.SivCipher;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.transport.TestEndpoint.Message;
@@ -55,8 +56,7 @@ class TransportRejectionTest {
   @Property(tries = 500, seed = "1")
   void deliversOnlyBytesInsideAuthenticDatagramWithRandomFraming(@ForAll byte[] frames) {
     byte[] signed = replaceFrames(gateway.createDatagram(TARGET, CLIENT_TYPE), frames);
-    new Authenticator(GATEWAY_KEY, "datagram")
-        .sign(signed, 0, signed.length - Authenticator.TAG_BYTES);
+    sealDatagram(signed);
     int deliveredBytes =
         node.receive(signed).stream().mapToInt(message -> message.body().length() + 3).sum();
     assertThat(deliveredBytes).isLessThanOrEqualTo(frames.length);
@@ -107,8 +107,7 @@ class TransportRejectionTest {
   @Test
   void rejectsUnknownMessageType() {
     byte[] signed = replaceFrames(datagram, new byte[] {(byte) 255, 0, 0});
-    new Authenticator(GATEWAY_KEY, "datagram")
-        .sign(signed, 0, signed.length - Authenticator.TAG_BYTES);
+    sealDatagram(signed);
 
     assertThat(node.receive(signed)).isEmpty();
     assertThat(node.getRejectionCount(Rejection.FORBIDDEN_TYPE)).isOne();
@@ -135,8 +134,12 @@ class TransportRejectionTest {
   private static byte[] replaceFrames(byte[] datagram, byte[] frames) {
     byte[] result =
         Arrays.copyOf(
-            datagram, EnvelopeEncoder.BLOCK_LENGTH + frames.length + Authenticator.TAG_BYTES);
+            datagram, EnvelopeEncoder.BLOCK_LENGTH + frames.length + SivCipher.TAG_BYTES);
     System.arraycopy(frames, 0, result, EnvelopeEncoder.BLOCK_LENGTH, frames.length);
     return result;
+  }
+
+  private static void sealDatagram(byte[] datagram) {
+    new SivCipher(Primitives.createPortable(), GATEWAY_KEY, "datagram").sealMessage(datagram, 0, EnvelopeEncoder.BLOCK_LENGTH, datagram.length - SivCipher.TAG_BYTES);
   }
 }

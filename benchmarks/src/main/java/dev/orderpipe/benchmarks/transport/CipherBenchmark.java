@@ -1,23 +1,24 @@
 package dev.orderpipe.benchmarks.transport;
 
-import java.nio.ByteBuffer;
-import dev.orderpipe.io.Environment;
-import java.security.GeneralSecurityException;
-import dev.orderpipe.io.Gmac;
-import dev.orderpipe.protocol.auth.GmacAuthenticator;
-import java.io.IOException;
-import dev.orderpipe.protocol.auth.Key;
-import dev.orderpipe.protocol.Limits;
-import java.lang.management.ManagementFactory;
-import dev.orderpipe.protocol.auth.Primitives;
-import javax.crypto.spec.SecretKeySpec;
-import dev.orderpipe.protocol.auth.SivCipher;
-import java.util.SplittableRandom;
-import dev.orderpipe.io.system.SystemEnvironment;
 import com.sun.management.ThreadMXBean;
+import dev.orderpipe.io.Environment;
+import dev.orderpipe.io.Gmac;
+import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.protocol.Limits;
+import dev.orderpipe.protocol.auth.GmacAuthenticator;
+import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.Primitives;
+import dev.orderpipe.protocol.auth.SivCipher;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import java.security.Provider;
+import java.util.SplittableRandom;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+
 /**
  * Prints the time and the garbage per sealed packet of the candidates in journal/encryption.md.
  * Each argument names the class of a security provider with AES-GCM-SIV on the class path.
@@ -47,7 +48,8 @@ public final class CipherBenchmark {
     }
     benchmark.measureCipher("jdk_gcm", Cipher.getInstance("AES/GCM/NoPadding"));
     for (String name : providers) {
-      Provider provider = Class.forName(name).asSubclass(Provider.class).getConstructor().newInstance();
+      Provider provider =
+          Class.forName(name).asSubclass(Provider.class).getConstructor().newInstance();
       benchmark.measureCipher(
           provider.getName() + "_gcm_siv", Cipher.getInstance("AES/GCM-SIV/NoPadding", provider));
     }
@@ -56,7 +58,8 @@ public final class CipherBenchmark {
   private void measureSyntheticIv(Environment environment) throws GeneralSecurityException {
     GmacAuthenticator gmac = new GmacAuthenticator(environment, key);
     SivCipher cipher = new SivCipher(Primitives.create(environment), key, "benchmark");
-    measureSealer("openssl_ctr_alone", length -> cipher.applyKeystream(data, 0, HEADER_BYTES, length));
+    measureSealer(
+        "openssl_ctr_alone", length -> cipher.applyKeystream(data, 0, HEADER_BYTES, length));
     measureSealer("openssl_hmac_siv", length -> cipher.sealMessage(data, 0, HEADER_BYTES, length));
     measureSealer(
         "openssl_gmac_siv",
@@ -65,7 +68,8 @@ public final class CipherBenchmark {
           cipher.applyKeystream(data, 0, HEADER_BYTES, length);
         });
     SivCipher portable = new SivCipher(Primitives.createPortable(), key, "benchmark");
-    measureSealer("jdk_ctr_alone", length -> portable.applyKeystream(data, 0, HEADER_BYTES, length));
+    measureSealer(
+        "jdk_ctr_alone", length -> portable.applyKeystream(data, 0, HEADER_BYTES, length));
     measureSealer("jdk_hmac_siv", length -> portable.sealMessage(data, 0, HEADER_BYTES, length));
   }
 

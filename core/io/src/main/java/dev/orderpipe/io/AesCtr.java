@@ -1,6 +1,8 @@
 package dev.orderpipe.io;
 
-/** AES-256 in counter mode (NIST SP 800-38A), with a 128-bit big-endian counter. Not thread-safe. */
+/**
+ * AES-256 in counter mode (NIST SP 800-38A), with a 128-bit big-endian counter. Not thread-safe.
+ */
 public interface AesCtr {
   int KEY_BYTES = 32;
   int BLOCK_BYTES = 16;

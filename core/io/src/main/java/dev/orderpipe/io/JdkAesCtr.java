@@ -1,11 +1,12 @@
 package dev.orderpipe.io;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.security.GeneralSecurityException;
-import java.lang.invoke.MethodHandles;
-import javax.crypto.spec.SecretKeySpec;
-import java.lang.invoke.VarHandle;
 import javax.crypto.Cipher;
+import javax.crypto.spec.SecretKeySpec;
+
 /**
  * The JDK's AES. Its own counter mode allocates for each initial counter, so this class encrypts an
  * array of counter blocks instead.

@@ -77,9 +77,11 @@ final class FeedServer implements Network.BulkHandler {
         ThreadLocal.withInitial(
             () ->
                 new Scratch(
-                    FeedEnvelope.forRequests(environment, context.feedKey(), context.transportSettings()),
+                    FeedEnvelope.forRequests(
+                        environment, context.feedKey(), context.transportSettings()),
                     new ResponseEncoder(
-                        FeedEnvelope.forResponses(environment, context.feedKey(), context.transportSettings()),
+                        FeedEnvelope.forResponses(
+                            environment, context.feedKey(), context.transportSettings()),
                         ring,
                         sentBytes),
                     new BulkMessage(),

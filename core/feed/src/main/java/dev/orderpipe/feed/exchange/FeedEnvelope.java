@@ -1,18 +1,18 @@
 package dev.orderpipe.feed.exchange;
 
-import dev.orderpipe.io.Environment;
-import dev.orderpipe.protocol.auth.Primitives;
 import dev.orderpipe.io.BulkMessage;
+import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.auth.SivCipher;
 import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.Primitives;
+import dev.orderpipe.protocol.auth.SivCipher;
 import dev.orderpipe.protocol.transport.TransportSettings;
 import java.io.IOException;
 
 /**
- * Encrypts the feed's messages in one direction. A message is {@link #FORMAT}, a nonce, the
- * body and a tag. The nonces of the answers count up from that of their request. {@link
- * TicketTable} rejects a replayed request. Not thread-safe.
+ * Encrypts the feed's messages in one direction. A message is {@link #FORMAT}, a nonce, the body
+ * and a tag. The nonces of the answers count up from that of their request. {@link TicketTable}
+ * rejects a replayed request. Not thread-safe.
  */
 public final class FeedEnvelope {
   /** Differs from the first byte of every exchange between nodes. */
@@ -24,18 +24,23 @@ public final class FeedEnvelope {
   private final SivCipher cipher;
   private final String direction;
 
-  private FeedEnvelope(Environment environment, Key feedKey, TransportSettings settings, String direction) {
+  private FeedEnvelope(
+      Environment environment, Key feedKey, TransportSettings settings, String direction) {
     this.direction = direction;
-    cipher = new SivCipher(Primitives.create(environment), 
+    cipher =
+        new SivCipher(
+            Primitives.create(environment),
             feedKey,
             "client " + direction + " " + settings.clusterId() + " " + settings.partition());
   }
 
-  public static FeedEnvelope forRequests(Environment environment, Key feedKey, TransportSettings settings) {
+  public static FeedEnvelope forRequests(
+      Environment environment, Key feedKey, TransportSettings settings) {
     return new FeedEnvelope(environment, feedKey, settings, "request");
   }
 
-  public static FeedEnvelope forResponses(Environment environment, Key feedKey, TransportSettings settings) {
+  public static FeedEnvelope forResponses(
+      Environment environment, Key feedKey, TransportSettings settings) {
     return new FeedEnvelope(environment, feedKey, settings, "response");
   }
 

@@ -1,6 +1,5 @@
 package dev.orderpipe.feed.exchange;
 
-import dev.orderpipe.io.Environment;
 import dev.orderpipe.feed.format.BlockEncoder;
 import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.feed.format.RecordBlocks;
@@ -9,6 +8,7 @@ import dev.orderpipe.feed.message.FetchRequestDecoder;
 import dev.orderpipe.feed.message.FetchResponseEncoder;
 import dev.orderpipe.feed.message.FetchStatus;
 import dev.orderpipe.io.BulkMessage;
+import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Network;
 import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.protocol.Buffer;
@@ -45,11 +45,11 @@ final class FakeSequencer implements Network.BulkHandler {
 
   private final Map<Long, List<Long>> digestsByFork = new HashMap<>();
   private final Environment environment;
-private final Key key;
+  private final Key key;
   private final TransportSettings settings;
 
   FakeSequencer(Environment environment, Key key, TransportSettings settings) {
-this.environment = environment;
+    this.environment = environment;
     this.key = key;
     this.settings = settings;
   }

@@ -4,9 +4,10 @@ import dev.orderpipe.io.AesCtr;
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.io.system.linux.NativeFunction;
 import dev.orderpipe.io.system.linux.NativeStruct;
-import org.jspecify.annotations.Nullable;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
+import org.jspecify.annotations.Nullable;
+
 /**
  * AES-CTR by the system's OpenSSL 3. The JDK uses the processor's AES instructions only in code of
  * its optimizing compiler. One context serves all keys, and is rekeyed when the key changes.

@@ -1,6 +1,5 @@
 package dev.orderpipe.protocol.auth;
 
-import dev.orderpipe.io.JdkSha256;
 import dev.orderpipe.io.Sha256;
 import java.util.Arrays;
 
@@ -15,8 +14,6 @@ final class Authenticator {
   private final byte[] innerState;
   private final byte[] outerState;
   private final byte[] computedTag = new byte[Sha256.HASH_BYTES];
-
-  
 
   /** A tag is valid only for the same {@code key} and {@code purpose}. */
   Authenticator(Sha256 sha256, Key key, String purpose) {

@@ -5,6 +5,7 @@ import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.JdkAesCtr;
 import dev.orderpipe.io.JdkSha256;
 import dev.orderpipe.io.Sha256;
+
 /** The hash function and the block cipher that all {@link SivCipher}s of one thread share. */
 public record Primitives(Sha256 sha256, AesCtr aes) {
   public static Primitives create(Environment environment) {

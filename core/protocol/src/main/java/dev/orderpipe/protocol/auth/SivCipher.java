@@ -1,6 +1,7 @@
 package dev.orderpipe.protocol.auth;
 
 import dev.orderpipe.io.AesCtr;
+
 /**
  * Authenticated encryption by the synthetic-IV construction of Rogaway and Shrimpton: the tag is an
  * HMAC of header and plaintext, and is also the initial counter of AES-256-CTR. So a sender that
@@ -19,7 +20,8 @@ public final class SivCipher {
   /** A message is valid only for the same {@code key} and {@code purpose}. */
   public SivCipher(Primitives primitives, Key key, String purpose) {
     authenticator = new Authenticator(primitives.sha256(), key, purpose);
-    keystream = primitives.aes().createKeystream(key.deriveKey("cipher of ".concat(purpose)).toBytes());
+    keystream =
+        primitives.aes().createKeystream(key.deriveKey("cipher of ".concat(purpose)).toBytes());
   }
 
   /** Writes the tag, and encrypts the body. */

@@ -1,17 +1,16 @@
 package dev.orderpipe.protocol.slot;
 
-import dev.orderpipe.protocol.auth.SivCipher;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.auth.Principals;
+import dev.orderpipe.protocol.auth.SivCipher;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One encrypted {@link SlotMessage}. Unlike the transport's datagrams it names no slot and has
- * no counter, because its receiver may be a supervisor, a fenced node or a node at an unknown
- * address.
+ * One encrypted {@link SlotMessage}. Unlike the transport's datagrams it names no slot and has no
+ * counter, because its receiver may be a supervisor, a fenced node or a node at an unknown address.
  *
  * @param principal the client whose key signs the datagram, in either direction, or {@link #NODES}
  */
@@ -24,11 +23,11 @@ public record SlotDatagram(int partition, int principal, SlotMessage message) {
 
   private static final int PARTITION_OFFSET = 1 + Long.BYTES;
   private static final int HEADER_BYTES = PARTITION_OFFSET + 2 * Short.BYTES;
-  
+
   /** The header and the message's type, which selects the ID that the header must have. */
   private static final int CLEAR_BYTES = HEADER_BYTES + 1;
 
-private static final int MAX_BYTES =
+  private static final int MAX_BYTES =
       HEADER_BYTES
           + Math.max(1 + SlotTable.MAX_ENCODED_BYTES, SiteMessageCodec.MAX_BYTES)
           + SivCipher.TAG_BYTES;
@@ -60,7 +59,10 @@ private static final int MAX_BYTES =
         : ByteBuffer.wrap(data).order(ByteOrder.LITTLE_ENDIAN).getChar(offset + PARTITION_OFFSET);
   }
 
-  /** Decrypts in place. Returns null unless the bytes are an authentic, well-formed datagram of the cluster. */
+  /**
+   * Decrypts in place. Returns null unless the bytes are an authentic, well-formed datagram of the
+   * cluster.
+   */
   public static @Nullable SlotDatagram decode(
       long clusterId, SlotCiphers ciphers, byte[] data, int offset, int length) {
     int signedLength = length - SivCipher.TAG_BYTES;

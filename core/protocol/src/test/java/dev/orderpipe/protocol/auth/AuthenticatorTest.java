@@ -1,8 +1,8 @@
 package dev.orderpipe.protocol.auth;
 
-import dev.orderpipe.io.JdkSha256;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.io.JdkSha256;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import javax.crypto.Mac;
@@ -23,6 +23,7 @@ class AuthenticatorTest {
 
     assertThat(signed).endsWith(Arrays.copyOf(reference.doFinal(message), Authenticator.TAG_BYTES));
     assertThat(authenticator.verify(signed, 0, message.length)).isTrue();
-    assertThat(new Authenticator(new JdkSha256(), key, "other").verify(signed, 0, message.length)).isFalse();
+    assertThat(new Authenticator(new JdkSha256(), key, "other").verify(signed, 0, message.length))
+        .isFalse();
   }
 }

@@ -1,20 +1,22 @@
 package dev.orderpipe.protocol.auth;
 
-import dev.orderpipe.io.AesCtr;
-import java.util.Arrays;
-import javax.crypto.Cipher;
-import java.security.GeneralSecurityException;
-import java.util.stream.IntStream;
-import dev.orderpipe.io.JdkAesCtr;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import javax.crypto.spec.SecretKeySpec;
-import java.util.SplittableRandom;
-import dev.orderpipe.io.system.SystemEnvironment;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.orderpipe.io.AesCtr;
+import dev.orderpipe.io.JdkAesCtr;
+import dev.orderpipe.io.system.SystemEnvironment;
+import java.security.GeneralSecurityException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class SivCipherTest {
   private static final Key KEY = Key.generate(new SplittableRandom(1));
   private static final int HEADER_BYTES = 8;

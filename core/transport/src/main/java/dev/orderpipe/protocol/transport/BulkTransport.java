@@ -1,9 +1,5 @@
 package dev.orderpipe.protocol.transport;
 
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.Deque;
-import java.util.Objects;
-import dev.orderpipe.protocol.auth.Primitives;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
@@ -12,21 +8,25 @@ import dev.orderpipe.io.Network;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.auth.Primitives;
 import dev.orderpipe.protocol.auth.SivCipher;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import dev.orderpipe.protocol.transport.codec.EnvelopeEncoder;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Deque;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * Request-response exchanges between nodes, encrypted with the node key. Thread-safe. A
- * response is bound to its request and responder. A request is served at most once.
+ * Request-response exchanges between nodes, encrypted with the node key. Thread-safe. A response is
+ * bound to its request and responder. A request is served at most once.
  *
  * <p>After the envelope, a request has the responder's challenge and the time. A response has that
  * challenge and the body, or only another challenge if the request must be repeated with it.
@@ -71,7 +71,7 @@ public final class BulkTransport {
       NodeDirectory directory) {
     replayFilter = new BulkReplayFilter(identity.bootId(), environment.getClock());
     this.environment = environment;
- clock = environment.getClock();
+    clock = environment.getClock();
     network = environment.getNetwork();
     metrics = environment.getMetrics();
     this.localAddress = localAddress;
@@ -174,7 +174,8 @@ public final class BulkTransport {
   private void sealMessage(BulkMessage message, String purpose) {
     int signedLength = message.claim(SivCipher.TAG_BYTES);
     Primitives primitives = takePrimitives();
-    new SivCipher(primitives, identity.key(), purpose).sealMessage(message.getArray(), 0, ENVELOPE_BYTES, signedLength);
+    new SivCipher(primitives, identity.key(), purpose)
+        .sealMessage(message.getArray(), 0, ENVELOPE_BYTES, signedLength);
     idlePrimitives.push(primitives);
   }
 
@@ -196,7 +197,8 @@ public final class BulkTransport {
   }
 
   private Primitives takePrimitives() {
-    return Objects.requireNonNullElseGet(idlePrimitives.poll(), () -> Primitives.create(environment));
+    return Objects.requireNonNullElseGet(
+        idlePrimitives.poll(), () -> Primitives.create(environment));
   }
 
   private IOException countRejection(Rejection rejection) {

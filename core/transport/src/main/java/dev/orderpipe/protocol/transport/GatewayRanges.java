@@ -1,8 +1,7 @@
 package dev.orderpipe.protocol.transport;
 
-import dev.orderpipe.protocol.auth.Primitives;
-import dev.orderpipe.io.Sha256;
 import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.Primitives;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
@@ -53,7 +52,8 @@ final class GatewayRanges {
               .mapToObj(this::getKeyShare)
               .toList();
       candidate =
-          new Range(firstEndpoint, extraCount, new PacketCipher(primitives, Key.combine(shares), null));
+          new Range(
+              firstEndpoint, extraCount, new PacketCipher(primitives, Key.combine(shares), null));
     }
     return candidate;
   }

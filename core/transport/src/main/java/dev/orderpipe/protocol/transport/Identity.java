@@ -1,8 +1,8 @@
 package dev.orderpipe.protocol.transport;
 
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.auth.SivCipher;
 import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.SivCipher;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import dev.orderpipe.protocol.transport.codec.EnvelopeEncoder;
 import java.util.List;

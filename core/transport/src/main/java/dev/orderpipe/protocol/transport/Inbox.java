@@ -88,9 +88,7 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
     buffer.wrap(data);
     envelope.wrap(buffer, offset, EnvelopeDecoder.BLOCK_LENGTH, EnvelopeDecoder.SCHEMA_VERSION);
     Rejection rejection = identity.checkEnvelope(envelope, length);
-    return rejection != null
-        ? rejection
-        : acceptMessages(offset + length - SivCipher.TAG_BYTES);
+    return rejection != null ? rejection : acceptMessages(offset + length - SivCipher.TAG_BYTES);
   }
 
   private @Nullable Rejection acceptMessages(int end) {

@@ -18,7 +18,10 @@ final class OutboundStream {
     this.destination = destination;
   }
 
-  /** Completes the envelope encrypts, and writes the tag at {@code length}; returns the total length. */
+  /**
+   * Completes the envelope encrypts, and writes the tag at {@code length}; returns the total
+   * length.
+   */
   int sealDatagram(Buffer datagram, int length, PacketCipher cipher, int extraGatewayCount) {
     identity.writeEnvelope(encoder.wrap(datagram, 0), destination, ++counter);
     encoder.extraGatewayCount((short) extraGatewayCount);

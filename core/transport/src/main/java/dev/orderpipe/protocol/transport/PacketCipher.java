@@ -1,11 +1,10 @@
 package dev.orderpipe.protocol.transport;
 
-import dev.orderpipe.protocol.auth.Primitives;
 import static dev.orderpipe.protocol.auth.SivCipher.TAG_BYTES;
 
-import dev.orderpipe.io.Sha256;
-import dev.orderpipe.protocol.auth.SivCipher;
 import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.Primitives;
+import dev.orderpipe.protocol.auth.SivCipher;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import dev.orderpipe.protocol.transport.codec.EnvelopeEncoder;
 import dev.orderpipe.protocol.transport.codec.TagAlgorithm;

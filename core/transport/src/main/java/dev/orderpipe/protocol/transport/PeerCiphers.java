@@ -1,9 +1,8 @@
 package dev.orderpipe.protocol.transport;
 
-import dev.orderpipe.protocol.auth.Primitives;
 import dev.orderpipe.io.Environment;
-import dev.orderpipe.io.Sha256;
 import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.Primitives;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import org.jspecify.annotations.Nullable;
 

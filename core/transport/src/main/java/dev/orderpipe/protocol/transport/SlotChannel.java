@@ -164,6 +164,11 @@ public final class SlotChannel {
     output.accept(target, encodeMessage(principal, message));
   }
 
+  /** Sends {@code message} from this node to one of {@code partition}. */
+  public void sendToPartition(int partition, SplitMessage message, InetSocketAddress target) {
+    output.accept(target, encodeMessage(partition, SlotDatagram.NODES, message));
+  }
+
   /** Signs a table for {@code principal} without sending it, which caches that client's key. */
   void prepareTableUpdate(int principal) {
     encodeMessage(principal, new TableUpdate(getTable()));
@@ -243,14 +248,18 @@ public final class SlotChannel {
   private static boolean isPermittedAtNode(SlotDatagram datagram) {
     return switch (datagram.message()) {
       case TableRequest _, SiteMessage.MapRequest _, SplitMessage.SplitRequest _ -> true;
-      case ReplaceRequest _, SiteMessage.Command _ -> datagram.principal() == Principals.OPERATOR;
+      case ReplaceRequest _, SiteMessage.Command _, SplitMessage.SplitCommand _ ->
+          datagram.principal() == Principals.OPERATOR;
       default -> datagram.principal() == SlotDatagram.NODES;
     };
   }
 
   private byte[] encodeMessage(int principal, SlotMessage message) {
-    TransportSettings settings = identity.settings();
-    return new SlotDatagram(settings.partition(), principal, message)
+    return encodeMessage(identity.settings().partition(), principal, message);
+  }
+
+  private byte[] encodeMessage(int partition, int principal, SlotMessage message) {
+    return new SlotDatagram(partition, principal, message)
         .encode(getScopeId(message instanceof SiteMessage), ciphers);
   }
 

@@ -154,8 +154,7 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
 
   @Override
   public void onDatagram(InetSocketAddress source, byte[] data, int offset, int length) {
-    SlotDatagram request =
-        SlotDatagram.decode(config.getSiteId(), ciphers, data, offset, length);
+    SlotDatagram request = SlotDatagram.decode(config.getSiteId(), ciphers, data, offset, length);
     if (request == null || request.partition() >= config.getPartitionCount()) {
       return;
     }

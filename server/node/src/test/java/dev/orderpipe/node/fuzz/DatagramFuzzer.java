@@ -1,10 +1,10 @@
 package dev.orderpipe.node.fuzz;
 
-import dev.orderpipe.protocol.auth.Primitives;
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.auth.Primitives;
 import dev.orderpipe.protocol.auth.SivCipher;
 import dev.orderpipe.protocol.control.CloseSessionEncoder;
 import dev.orderpipe.protocol.control.OpenSessionEncoder;

@@ -102,8 +102,7 @@ class HostAgentTest {
     List<SlotDatagram> responses = new ArrayList<>();
     leader.receive(
         (_, data, offset, length) ->
-            responses.add(
-                SlotDatagram.decode(CONFIG.clusterId(), ciphers, data, offset, length)),
+            responses.add(SlotDatagram.decode(CONFIG.clusterId(), ciphers, data, offset, length)),
         1);
     return responses.getFirst().message();
   }

@@ -1,15 +1,15 @@
 package dev.orderpipe.protocol.transport;
 
-import dev.orderpipe.protocol.auth.Primitives;
 import static dev.orderpipe.protocol.transport.TestEndpoint.NODE_KEY;
 import static dev.orderpipe.protocol.transport.TestEndpoint.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.auth.SivCipher;
 import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.Primitives;
 import dev.orderpipe.protocol.auth.Principals;
+import dev.orderpipe.protocol.auth.SivCipher;
 import dev.orderpipe.protocol.transport.TestEndpoint.Message;
 import dev.orderpipe.protocol.transport.codec.EnvelopeEncoder;
 import dev.orderpipe.simulatedio.Simulation;
@@ -133,13 +133,14 @@ class TransportRejectionTest {
 
   private static byte[] replaceFrames(byte[] datagram, byte[] frames) {
     byte[] result =
-        Arrays.copyOf(
-            datagram, EnvelopeEncoder.BLOCK_LENGTH + frames.length + SivCipher.TAG_BYTES);
+        Arrays.copyOf(datagram, EnvelopeEncoder.BLOCK_LENGTH + frames.length + SivCipher.TAG_BYTES);
     System.arraycopy(frames, 0, result, EnvelopeEncoder.BLOCK_LENGTH, frames.length);
     return result;
   }
 
   private static void sealDatagram(byte[] datagram) {
-    new SivCipher(Primitives.createPortable(), GATEWAY_KEY, "datagram").sealMessage(datagram, 0, EnvelopeEncoder.BLOCK_LENGTH, datagram.length - SivCipher.TAG_BYTES);
+    new SivCipher(Primitives.createPortable(), GATEWAY_KEY, "datagram")
+        .sealMessage(
+            datagram, 0, EnvelopeEncoder.BLOCK_LENGTH, datagram.length - SivCipher.TAG_BYTES);
   }
 }

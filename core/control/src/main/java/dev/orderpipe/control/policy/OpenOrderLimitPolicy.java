@@ -12,14 +12,17 @@ import dev.orderpipe.protocol.Role;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the risk stage's tables within the memory of each of its replicas (P14). The accounts get
- * at most half of that, and the open orders the rest, up to the operator's ceiling. What that
- * ceiling leaves goes to accounts in advance, so that a resize needs no report of an absent
- * replica.
+ * Keeps the risk stage's tables within the memory of each of its replicas (P14). The configured
+ * accounts get their memory first, and the open orders the rest, up to the operator's ceiling.
+ * Accounts that do not fit are taken to be sparse numbers, and get half. What the ceiling leaves of
+ * that half goes to accounts in advance, so that a resize needs no report of an absent replica.
  */
 public final class OpenOrderLimitPolicy implements Policy {
   /** For uneven hashing, and for the accounts that a resize adds before the next record. */
   private static final long SPARE_ACCOUNT_ROWS = 100_000;
+
+  /** The accounts leave the open orders at least one of so many parts of the memory. */
+  private static final int MEMORY_PART_COUNT = 8;
 
   @Override
   public @Nullable ControlRecord selectRecord(
@@ -30,8 +33,8 @@ public final class OpenOrderLimitPolicy implements Policy {
       return null;
     }
     long capacity = reported.minimum();
-    long maxAccountRows = countMaxAccountRows(capacity);
     OpenOrderLimit current = state.getOpenOrderLimit();
+    long maxAccountRows = countMaxAccountRows(capacity, settings, current);
     long provenCapacity = current.getRequiredCapacity();
     if (reported.reportCount() < NodeId.GROUP_SIZE && provenCapacity > 0) {
       // The absent replica may be the one that the current limits were chosen for.
@@ -40,7 +43,9 @@ public final class OpenOrderLimitPolicy implements Policy {
       maxAccountRows =
           Math.min(
               maxAccountRows,
-              Math.max(current.maxAccountRows(), countMaxAccountRows(provenCapacity)));
+              Math.max(
+                  current.maxAccountRows(),
+                  countMaxAccountRows(provenCapacity, settings, current)));
     }
     long maxOpenOrders =
         Math.min(
@@ -62,12 +67,29 @@ public final class OpenOrderLimitPolicy implements Policy {
             + ORDERS_PER_ACCOUNT * countUsableAccountRows(settings, limit.maxAccountRows());
   }
 
-  private static long countUsableAccountRows(PartitionSettings settings, long maxAccountRows) {
-    return Math.min(
-        settings.accountCount() / settings.partitionCount() + SPARE_ACCOUNT_ROWS, maxAccountRows);
+  /** Returns the least capacity of a risk replica whose limits admit both counts. */
+  public static long computeRequiredCapacity(long accountCount, long openOrderCount) {
+    long accountCapacity = ORDERS_PER_ACCOUNT * (accountCount + SPARE_ACCOUNT_ROWS);
+    return accountCapacity
+        + Math.max(openOrderCount, Math.ceilDiv(accountCapacity, MEMORY_PART_COUNT - 1));
   }
 
-  private static long countMaxAccountRows(long capacity) {
-    return capacity / 2 / ORDERS_PER_ACCOUNT;
+  private static long countUsableAccountRows(PartitionSettings settings, long maxAccountRows) {
+    return Math.min(countConfiguredRows(settings), maxAccountRows);
+  }
+
+  private static long countConfiguredRows(PartitionSettings settings) {
+    return settings.accountCount() / settings.partitionCount() + SPARE_ACCOUNT_ROWS;
+  }
+
+  /** Sparse accounts keep the rows of {@code current}, because those may be in use. */
+  private static long countMaxAccountRows(
+      long capacity, PartitionSettings settings, OpenOrderLimit current) {
+    long fittingRows = capacity * (MEMORY_PART_COUNT - 1) / MEMORY_PART_COUNT / ORDERS_PER_ACCOUNT;
+    long currentRows = current.getRequiredCapacity() == 0 ? 0 : current.maxAccountRows();
+    long configuredRows = countConfiguredRows(settings);
+    return Math.max(
+        capacity / 2 / ORDERS_PER_ACCOUNT,
+        configuredRows <= fittingRows ? configuredRows : Math.min(currentRows, fittingRows));
   }
 }

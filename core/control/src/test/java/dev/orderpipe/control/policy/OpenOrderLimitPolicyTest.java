@@ -83,7 +83,19 @@ class OpenOrderLimitPolicyTest {
   }
 
   @Test
-  void accountsGetAtMostHalfOfTheMemory() {
+  void accountsThatFitGetTheirMemoryFirstAndKeepItAfterAResizeThatDoesNotFit() {
+    configureAccounts(50_000_000);
+    long capacity = OpenOrderLimitPolicy.computeRequiredCapacity(50_000_000, 20_000_000);
+    assertThat(reportCapacities(capacity, capacity, capacity))
+        .containsExactly(new OpenOrderLimit(20_000_000, 50_100_000));
+
+    runner.log.appendRecord(new Resize(1_000_000_000, 1, CEILING));
+
+    assertThat(runner.runForMillis(100)).isEmpty();
+  }
+
+  @Test
+  void accountsThatDoNotFitGetHalfOfTheMemory() {
     configureAccounts(1_000_000_000);
 
     assertThat(reportCapacities(4_000_000, 4_000_000, 4_000_000))

@@ -227,7 +227,7 @@ final class Controls {
     if (scope == KillScope.ACCOUNT && !settings.hasNumberedAccount(target)) {
       return Reason.UNKNOWN_ACCOUNT;
     }
-    return needsRow && findRow(scope, target) == ABSENT && settings.isAtAccountRowLimit(table)
+    return needsRow && findRow(scope, target) == ABSENT && settings.isAtControlLimit()
         ? Reason.TOO_MANY_ACCOUNTS
         : Reason.OK;
   }

@@ -18,7 +18,7 @@ final class RiskGauges {
     RiskSettings settings = state.settings;
     addLimit("open_orders", state.orders::getCount, settings.maxOpenOrders::get);
     addLimit("accounts", state.accounts::getCount, settings.maxAccountRows::get);
-    addLimit("controls", state.controls::getCount, settings.maxAccountRows::get);
+    addLimit("controls", state.controls::getCount, settings::getMaxControls);
     addLimit("client_controls", state.clients::getCount, () -> Clients.MAX_COUNT);
     addLimit("fill_totals", settings.dayFillTotalCount::get, settings::getMaxFillTotals);
     addLimit("instruments", state.instruments::getCount, settings::getMaxInstruments);

@@ -15,22 +15,30 @@ final class RiskSettings {
   /** For the replaces and the windows of duplicates. */
   static final int OPEN_ORDERS_PER_RARE_ROW = 16;
 
-  static final int OPEN_ORDERS_PER_POSITION = 5;
-  static final int POSITIONS_PER_ACCOUNT = 1;
-  static final int ACCOUNTS_PER_GROUP = 4;
+  static final int OPEN_ORDERS_PER_POSITION = 8;
+  static final int POSITIONS_PER_ACCOUNT = 2;
+  static final int ACCOUNTS_PER_GROUP = 16;
+
+  /** Further controls take the memory of positions. */
+  static final int ACCOUNTS_PER_CONTROL = 8;
 
   private static final int MIN_FILL_TOTALS = 1024;
-  private static final int MIN_ROW_LIMIT = 16_384;
+  static final int MIN_ROW_LIMIT = 16_384;
 
   /** Venue events may exceed a limit by this fraction of it. */
   private static final int RESERVE_DIVISOR = 16;
+
+  static final double RESERVE_FACTOR = 1 + 1.0 / RESERVE_DIVISOR;
+
+  private final LongTable positions;
+  private final LongTable controls;
 
   final Setting partition;
   final Setting partitionCount;
   final Setting accountCount;
   final Setting maxOpenOrders;
 
-  /** The limit of the funded accounts, and that of the controls. 0 is no limit. */
+  /** The limit of the funded accounts. 0 is no limit. */
   final Setting maxAccountRows;
 
   // OrderExpiry
@@ -78,8 +86,11 @@ final class RiskSettings {
 
   private HashRange range;
 
-  /** {@code table} has been loaded. */
-  RiskSettings(LongTable table) {
+  /** {@code tables} have been loaded. */
+  RiskSettings(RiskTables tables) {
+    LongTable table = tables.settings();
+    positions = tables.positions();
+    controls = tables.controls();
     partition = new Setting(table, 1);
     partitionCount = new Setting(table, 2);
     accountCount = new Setting(table, 3);
@@ -136,7 +147,7 @@ final class RiskSettings {
     lastHashComplement.set(~range.lastHash());
   }
 
-  /** Returns whether a table of accounts or of their controls may not grow any further. */
+  /** Returns whether the table of accounts may not grow any further. */
   boolean isAtAccountRowLimit(LongTable table) {
     return maxAccountRows.get() != 0 && table.size() >= maxAccountRows.get();
   }
@@ -157,14 +168,34 @@ final class RiskSettings {
     return getMaxReplaces();
   }
 
+  /** A vacant row keeps its memory, so the controls count with theirs. */
   long getMaxPositions() {
+    return countSharedRows() - Math.max(0, controls.getRowCount() - countOwnControlRows());
+  }
+
+  /** Returns 0 if there is no limit. */
+  long getMaxControls() {
+    long unusedRows = Math.max(0, countSharedRows() - positions.getRowCount());
+    return Math.min(maxAccountRows.get(), countOwnControlRows() + unusedRows);
+  }
+
+  boolean isAtControlLimit() {
+    return maxAccountRows.get() != 0 && controls.size() >= getMaxControls();
+  }
+
+  long getMaxGroups() {
+    return Math.max(MIN_ROW_LIMIT, maxAccountRows.get() / ACCOUNTS_PER_GROUP);
+  }
+
+  /** Returns the rows for the positions, and for the controls beyond their own rows. */
+  private long countSharedRows() {
     return Math.max(
         MIN_ROW_LIMIT,
         maxOpenOrders.get() / OPEN_ORDERS_PER_POSITION
             + maxAccountRows.get() * POSITIONS_PER_ACCOUNT);
   }
 
-  long getMaxGroups() {
-    return Math.max(MIN_ROW_LIMIT, maxAccountRows.get() / ACCOUNTS_PER_GROUP);
+  private long countOwnControlRows() {
+    return Math.max(MIN_ROW_LIMIT, maxAccountRows.get() / ACCOUNTS_PER_CONTROL);
   }
 }

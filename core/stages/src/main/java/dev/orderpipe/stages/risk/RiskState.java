@@ -27,7 +27,7 @@ final class RiskState {
 
   RiskState(RiskTables tables) {
     this.tables = tables;
-    settings = new RiskSettings(tables.settings());
+    settings = new RiskSettings(tables);
     expiry = new OrderExpiry(settings);
     division = new BudgetDivision(settings);
     groups = new Groups(tables.groups(), expiry);

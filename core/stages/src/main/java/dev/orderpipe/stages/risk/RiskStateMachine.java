@@ -25,12 +25,13 @@ import java.util.function.LongSupplier;
 public final class RiskStateMachine implements StateMachine {
   /**
    * The memory to provide per open order, with its share of stale rows and of the smaller tables.
-   * An account with its controls and its share of the positions takes at most twice that.
+   * An account with its controls and its share of the positions takes at most twice that. A
+   * snapshot's copies of changed rows use what the tables leave.
    */
   public static final int MAX_BYTES_PER_OPEN_ORDER = RiskTables.computeMaxBytesPerOpenOrder();
 
-  /** The {@link RecentRows}, each table's first slab, and what small tables allocate ahead. */
-  public static final long MAX_SPARE_BYTES = 20 << 20;
+  /** The rows that the memory limit does not count, and partly used huge pages. */
+  public static final long MAX_SPARE_BYTES = 32 << 20;
 
   /** So many records cannot use up the spare slabs. */
   private static final int SPARE_CHECK_INTERVAL = 512;

@@ -28,8 +28,8 @@ public final class LongTable extends Rows {
   /** A row's share of the masks, the index's directory and the {@link BlockHashes}. */
   private static final int OVERHEAD_BYTES_PER_ROW = 3;
 
-  /** So many rows are part of a replica's fixed memory, whatever its limits are. */
-  private static final int UNCOUNTED_ROWS = 2048;
+  /** So many rows of every table are part of a replica's fixed memory, whatever its limits are. */
+  private static final int MIN_UNCOUNTED_ROWS = 2048;
 
   /** The undo log is populated in advance for half of the rows, up to this number. */
   private static final int MAX_PREALLOCATED_UNDO_ENTRIES = 1 << 20;
@@ -41,6 +41,7 @@ public final class LongTable extends Rows {
   private final TableCapture capture;
   private final KeyIndex index;
   private final long[] movedColumns;
+  private int uncountedRowCount = MIN_UNCOUNTED_ROWS;
   private int rowCount;
   private int size;
   private int firstVacantRow = ABSENT;
@@ -62,16 +63,15 @@ public final class LongTable extends Rows {
     index = new KeyIndex(shared.memory, this, indexSeed);
   }
 
-  /**
-   * Returns the memory to provide per row, which lets a quarter of the rows of full tables change
-   * before a snapshot has saved them. Beyond that, {@link TableSet#tryReserveMemory} waits for it.
-   */
-  public static int getBudgetBytesPerRow(int columnCount) {
-    return getResidentBytesPerRow(columnCount) + Long.BYTES * columnCount / 4;
+  /** Returns the memory of a row with its share of the index, without a snapshot's copy of it. */
+  public static int getBytesPerRow(int columnCount) {
+    return Long.BYTES * (1 + columnCount) + KeyIndex.MAX_BYTES_PER_KEY + OVERHEAD_BYTES_PER_ROW;
   }
 
-  private static int getResidentBytesPerRow(int columnCount) {
-    return Long.BYTES * (1 + columnCount) + KeyIndex.MAX_BYTES_PER_KEY + OVERHEAD_BYTES_PER_ROW;
+  /** Excludes {@code count} rows from the memory limit, and returns this table. */
+  public LongTable setUncountedRowCount(int count) {
+    uncountedRowCount = count;
+    return this;
   }
 
   public RowCursor createCursor() {
@@ -219,12 +219,12 @@ public final class LongTable extends Rows {
   long getUsedBytes() {
     Slabs undoLog = capture.getUndoLog();
     return computeLoadedBytes(getRequiredUnitCount())
-        + Math.max(0, undoLog.getRequiredUnitCount() - UNCOUNTED_ROWS) * undoLog.unitBytes;
+        + Math.max(0, undoLog.getRequiredUnitCount() - MIN_UNCOUNTED_ROWS) * undoLog.unitBytes;
   }
 
   /** Returns the result of {@link #getUsedBytes} after a load of {@code loadedRowCount} rows. */
   long computeLoadedBytes(int loadedRowCount) {
-    return Math.max(0L, loadedRowCount - UNCOUNTED_ROWS) * getResidentBytesPerRow(columnCount);
+    return Math.max(0L, loadedRowCount - uncountedRowCount) * getBytesPerRow(columnCount);
   }
 
   void addSlabsTo(SlabPopulator populator) {

@@ -113,6 +113,7 @@ public class RowCursor {
   }
 
   protected final long getAddress(int row) {
+    assertRow(row);
     return Slabs.getUnitAddress(directory, rowBytes, row);
   }
 
@@ -127,5 +128,10 @@ public class RowCursor {
 
   protected static long weighValue(int column, long value) {
     return value * RowHasher.computeColumnWeight(column);
+  }
+
+  /** Is a method of its own, so that its callers stay short enough for C1 to inline. */
+  private void assertRow(int row) {
+    assert table.isReadable(row);
   }
 }

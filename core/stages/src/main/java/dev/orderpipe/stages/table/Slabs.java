@@ -58,7 +58,12 @@ public class Slabs {
 
   /** {@code unit} has been required, or is -1. Otherwise an access may end the process. */
   public final long getUnitAddress(int unit) {
+    assertUnit(unit);
     return getUnitAddress(directory, unitBytes, unit);
+  }
+
+  final boolean isReadable(int unit) {
+    return unit >= -1 && unit < mappedUnitCount;
   }
 
   /** Ensures that the units through {@code unit} have memory, and returns its address. */
@@ -119,6 +124,11 @@ public class Slabs {
     }
     requiredUnitCount = 0;
     populatedUnitCount = 0;
+  }
+
+  /** Is a method of its own, so that its callers stay short enough for C1 to inline. */
+  private void assertUnit(int unit) {
+    assert isReadable(unit);
   }
 
   private synchronized void mapUnits(int unitCount) {

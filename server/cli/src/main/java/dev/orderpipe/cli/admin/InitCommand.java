@@ -2,9 +2,11 @@ package dev.orderpipe.cli.admin;
 
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.cli.support.HostPlacementOptions;
+import dev.orderpipe.node.memory.MemoryRequirement;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.support.CommandException;
+import dev.orderpipe.tuning.HostInspector;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -40,7 +42,7 @@ public final class InitCommand implements Callable<Integer> {
       names = "--accounts",
       paramLabel = "N",
       defaultValue = "" + ClusterConfig.DEFAULT_ACCOUNT_COUNT,
-      description = "Create accounts 1 to N, with balance 0.")
+      description = "Create accounts 1 to N, with balance 0. Named accounts count too.")
   private long accountCount;
 
   @Option(
@@ -63,6 +65,11 @@ public final class InitCommand implements Callable<Integer> {
           "Permit 'bench', which deposits into every account. This cannot be changed later.")
   private boolean testCluster;
 
+  @Option(
+      names = "--sparse-accounts",
+      description = "Most account numbers stay unused, so the memory need not hold them all.")
+  private boolean hasSparseAccounts;
+
   @Override
   public Integer call() throws IOException {
     Cluster cluster = Cluster.create(directory.getDirectory(), createConfig());
@@ -70,6 +77,7 @@ public final class InitCommand implements Callable<Integer> {
     PrintWriter output = spec.commandLine().getOut();
     output.printf(
         "Created a cluster of %d nodes in %s.%n", cluster.config().getNodes().size(), path);
+    output.println(new MemoryRequirement(cluster.config()).describeRequirement());
     if (cluster.config().isSingleMachine()) {
       output.printf("Start it with: orderpipe up %s%n", path);
     } else {
@@ -91,9 +99,23 @@ public final class InitCommand implements Callable<Integer> {
                   partitionCount,
                   HostPlacementOptions.DEFAULT_BASE_PORT)
               .withTestCluster(testCluster);
+      checkMemory(config);
       return datagramBytes == null ? config : config.withDatagramBytes(datagramBytes);
     } catch (IllegalArgumentException e) {
       throw CommandException.forBadInput(e);
+    }
+  }
+
+  /** The memory of other machines is unknown. The default size must only meet the minimum. */
+  private void checkMemory(ClusterConfig config) {
+    if (config.isSingleMachine()
+        && !hasSparseAccounts
+        && accountCount > ClusterConfig.DEFAULT_ACCOUNT_COUNT) {
+      String nodeOptions = System.getenv().getOrDefault("ORDERPIPE_NODE_OPTIONS", "");
+      new MemoryRequirement(config)
+          .checkAccountsFit(
+              config.getNodes().getFirst().address().getAddress(),
+              HostInspector.predictNodeMemory(nodeOptions).machineBytes());
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.orderpipe.cli.control;
 
 import dev.orderpipe.client.Request;
+import dev.orderpipe.node.memory.MemoryRequirement;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.supervisor.operator.ClusterResize;
 import dev.orderpipe.supervisor.support.CommandException;
@@ -26,7 +27,10 @@ public final class ResizeCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ControlOptions options;
 
-  @Option(names = "--accounts", paramLabel = "N", description = "The new highest account number.")
+  @Option(
+      names = "--accounts",
+      paramLabel = "N",
+      description = "The new highest account number. Named accounts count too.")
   private @Nullable Long accountCount;
 
   @Option(names = "--gateways", paramLabel = "N", description = "The new highest gateway ID.")
@@ -38,12 +42,17 @@ public final class ResizeCommand implements Callable<Integer> {
       description = "Per partition. The risk replicas' memory may set a lower limit.")
   private @Nullable Long maxOpenOrders;
 
+  @Option(
+      names = "--sparse-accounts",
+      description = "Most account numbers stay unused, so the memory need not hold them all.")
+  private boolean hasSparseAccounts;
+
   @Override
   public Integer call() throws IOException {
     ClusterResize resize;
     try {
       resize = new ClusterResize(options.getDirectory(), accountCount, gatewayCount, maxOpenOrders);
-      resize.checkRunningNodes();
+      resize.checkRunningNodes(hasSparseAccounts);
     } catch (IllegalArgumentException e) {
       throw CommandException.forBadInput(e);
     }
@@ -64,6 +73,7 @@ public final class ResizeCommand implements Callable<Integer> {
             "The cluster has applied the resize. This machine's cluster.toml has %d accounts and %d"
                 + " gateways, and at most %d open orders per partition.%n",
             config.accountCount(), config.gatewayCount(), config.limits().maxOpenOrders());
+    spec.commandLine().getOut().println(new MemoryRequirement(config).describeRequirement());
     return 0;
   }
 }

@@ -28,7 +28,7 @@ public final class MemoryBudget {
   /** A sequencer's further buffers: those of its audit record and of transfers. */
   private static final long SEQUENCER_HEADROOM_BYTES = 64 * MIB;
 
-  /** The part of {@link #PROCESS_BYTES} that is on the heap, with a risk replica's spare slabs. */
+  /** The part of {@link #PROCESS_BYTES} that is on the heap. */
   private static final long BASE_HEAP_BYTES = 48 * MIB;
 
   /** A sequencer's log caches, or a reply replica's pages behind a slow disk. */
@@ -75,7 +75,7 @@ public final class MemoryBudget {
 
   /**
    * Lets a machine of the members' size take another mix of nodes. The difference comes out of the
-   * room for snapshots, which is over a third of a row's bytes.
+   * shares of the smaller tables, which are rarely all full.
    */
   private static final int MIN_SPARE_CAPACITY_PERCENT = 75;
 
@@ -185,9 +185,8 @@ public final class MemoryBudget {
     long totalBytes =
         getFreeBytes() - current.orderReplicas() * (getIndexShareBytes() - MIN_INDEX_SHARE_BYTES);
     long shareBytes = MIN_SHARE_BYTES + totalBytes / Math.max(1, current.riskReplicas());
-    long heapBytes = getHeapSurplusBytes(computeFixedHeapBytes(getRingBytes()));
 
-    return Math.min(shareBytes, heapBytes) / RiskStateMachine.MAX_BYTES_PER_OPEN_ORDER;
+    return shareBytes / RiskStateMachine.MAX_BYTES_PER_OPEN_ORDER;
   }
 
   /** Returns whether all nodes fit, with {@code openOrderCapacity} in each risk replica. */
@@ -215,7 +214,8 @@ public final class MemoryBudget {
   /** All roles get the same heap, so this is the greatest need of any. */
   private long getMinHeapBytes() {
     return computeFixedHeapBytes(MIN_RING_BYTES)
-        + Math.max(MIN_SHARE_BYTES, CACHE_HEAP_BYTES + cluster.gatewayCount() * SESSION_HEAP_BYTES);
+        + CACHE_HEAP_BYTES
+        + cluster.gatewayCount() * SESSION_HEAP_BYTES;
   }
 
   private long getMachineSurplusBytes(long usedBytes) {

@@ -23,6 +23,7 @@ public final class SummaryMetrics {
   public static final String MIN_VERSION = "node_min_version";
   public static final String MAX_VERSION = "node_max_version";
   public static final String MAX_GATEWAYS = "node_max_gateways";
+  public static final String MACHINE_MEMORY_BYTES = "node_machine_memory_bytes";
   public static final String FREE_DISK_BYTES = "disk_free_bytes";
   public static final String AUDIT_START_SECONDS = "audit_start_timestamp_seconds";
   public static final String AUDIT_COMPLETE = "audit_complete";
@@ -44,6 +45,7 @@ public final class SummaryMetrics {
                   MIN_VERSION,
                   MAX_VERSION,
                   MAX_GATEWAYS,
+                  MACHINE_MEMORY_BYTES,
                   FIRM_KILL_SWITCH,
                   KILL_SWITCHES,
                   UNDATED_IDS_FULL_SECONDS,

@@ -2,6 +2,7 @@ package dev.orderpipe.node.memory;
 
 import static dev.orderpipe.stages.risk.RiskStateMachine.MAX_BYTES_PER_OPEN_ORDER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.Placement;
@@ -36,10 +37,10 @@ class MemoryBudgetTest {
   /** docs/limits.md rounds these to two digits. The accounts take the room of 320,000 orders. */
   @ParameterizedTest
   @CsvSource({
-    "4, 4, 2600000, 180000000",
-    "4, 16, 28000000, 1400000000",
-    "12, 8, 1100000, 71000000",
-    "12, 32, 16000000, 1300000000"
+    "4, 4, 3300000, 180000000",
+    "4, 16, 42000000, 1400000000",
+    "12, 8, 1500000, 71000000",
+    "12, 32, 21000000, 1300000000"
   })
   void holdsTheDocumentedOpenOrdersAndUndatedIds(
       int nodeCount, int machineGib, long orderCount, long idCount) {
@@ -74,11 +75,21 @@ class MemoryBudgetTest {
   }
 
   @Test
-  void tablesFitTheHeapBesideTheRingAndTheWindow() {
-    MemoryBudget budget = createServerBudget(64 * GIB, GIB);
+  void requirementIsTheLeastMemoryThatAdmitsTheSize() {
+    ClusterConfig config =
+        ClusterConfig.createDefault(
+            1,
+            50_000_000,
+            20,
+            Placement.placeNodes(SERVERS, /* basePort= */ 9100, /* partitionCount= */ 1));
+    MemoryRequirement requirement = new MemoryRequirement(config);
+    InetAddress host = InetAddress.ofLiteral(SERVERS.getFirst());
+    long accountsMib = requirement.computeRequiredMib(host, 0);
 
-    assertThat(budget.getOpenOrderCapacity() * MAX_BYTES_PER_OPEN_ORDER)
-        .isBetween(GIB / 3, GIB / 2);
+    assertThat(requirement.computeRequiredMib(host, 20_000_000)).isBetween(accountsMib, 32L * 1024);
+    requirement.checkAccountsFit(host, accountsMib * MIB);
+    assertThatThrownBy(() -> requirement.checkAccountsFit(host, accountsMib * MIB - 1))
+        .hasMessageContaining("50,000,000 accounts need %,d MiB", accountsMib);
   }
 
   /** RiskMemoryTest and IndexMemoryTest measure the real structures against these sizes. */
@@ -98,14 +109,14 @@ class MemoryBudgetTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {226, 256, 384, 512, 4096})
-  void fullRingWindowAndTablesFitEveryAcceptedHeap(int heapMib) {
+  @ValueSource(ints = {199, 256, 384, 512, 4096})
+  void fullRingAndWindowFitEveryAcceptedHeap(int heapMib) {
     MemoryBudget budget = createServerBudget(64 * GIB, heapMib * MIB);
     long tableBytes = budget.getOpenOrderCapacity() * MAX_BYTES_PER_OPEN_ORDER;
 
     assertThat(budget.findShortage()).isEmpty();
     assertThat(tableBytes).isGreaterThan(63 * MIB);
-    assertThat(48 * MIB + 5 * budget.getRingBytes() + tableBytes)
+    assertThat(48 * MIB + 5 * budget.getRingBytes() + 41 * MIB)
         .isLessThanOrEqualTo(heapMib * MIB * 85 / 100);
   }
 
@@ -138,8 +149,8 @@ class MemoryBudgetTest {
   void statesTheMemoryThatIsNeeded() {
     assertThat(createBudget(3813 * MIB, LOOPBACK_HOSTS, "127.0.0.1").findShortage())
         .contains("the 12 nodes of this machine need 4952 MiB of memory, but it has 3813 MiB");
-    assertThat(createServerBudget(64 * GIB, 225 * MIB).findShortage().orElseThrow())
-        .contains("needs a Java heap of 226 MiB, but has 225 MiB");
+    assertThat(createServerBudget(64 * GIB, 198 * MIB).findShortage().orElseThrow())
+        .contains("needs a Java heap of 199 MiB, but has 198 MiB");
   }
 
   @Test

@@ -147,6 +147,10 @@ public final class NodeRunner {
         .findMissingHeadroom()
         .ifPresent(need -> LOG.warn("The kernel can kill a node under load: {}", need));
     environment.getMetrics().register(SummaryMetrics.MAX_GATEWAYS).set(budget.getMaxGatewayCount());
+    environment
+        .getMetrics()
+        .register(SummaryMetrics.MACHINE_MEMORY_BYTES)
+        .set(memory.machineBytes());
     BudgetMonitor monitor = new BudgetMonitor(node.id(), budget, this::readBudget, environment);
     NodeSettings settings =
         NodeSettings.createDefault(cluster.config(), node.partition(), profile)

@@ -1,9 +1,11 @@
 package dev.orderpipe.supervisor.operator;
 
 import dev.orderpipe.io.system.disk.Directories;
+import dev.orderpipe.node.memory.MemoryRequirement;
 import dev.orderpipe.node.status.NodeReport;
 import dev.orderpipe.node.status.NodeSummary;
 import dev.orderpipe.node.status.SummaryMetrics;
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.ConfigException;
@@ -51,10 +53,31 @@ public final class ClusterResize {
     }
   }
 
-  /** Throws an {@link IllegalArgumentException} if a running node could not restart. */
-  public void checkRunningNodes() throws IOException {
-    if (config.gatewayCount() > current.gatewayCount()) {
-      new Cluster(directory, current).queryStatus().nodes().forEach(this::checkHeap);
+  /**
+   * Throws an {@link IllegalArgumentException} if a running node could not restart, or could not
+   * hold added accounts that are not sparse.
+   */
+  public void checkRunningNodes(boolean hasSparseAccounts) throws IOException {
+    boolean addsGateways = config.gatewayCount() > current.gatewayCount();
+    boolean addsAccounts = !hasSparseAccounts && config.accountCount() > current.accountCount();
+    if (addsGateways || addsAccounts) {
+      for (NodeSummary summary : new Cluster(directory, current).queryStatus().nodes()) {
+        if (addsGateways) {
+          checkHeap(summary);
+        }
+        if (addsAccounts && summary.node().id().role() == Role.RISK) {
+          checkMachineMemory(summary);
+        }
+      }
+    }
+  }
+
+  private void checkMachineMemory(NodeSummary summary) {
+    NodeReport report = summary.report();
+    long machineBytes = report == null ? 0 : report.getMetric(SummaryMetrics.MACHINE_MEMORY_BYTES);
+    if (machineBytes > 0) {
+      new MemoryRequirement(config)
+          .checkAccountsFit(summary.node().address().getAddress(), machineBytes);
     }
   }
 

@@ -5,7 +5,6 @@ import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
-import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.subscriber.FeedAccess;
 import dev.orderpipe.subscriber.FeedEvent;
@@ -54,7 +53,7 @@ public final class FeedBenchmark {
   private FeedBenchmark(Path directory) throws IOException {
     this.directory = directory;
     access = FeedAccess.read(directory);
-    partition = Partitions.getPartition(PROBE_ACCOUNT, access.config().getPartitionCount());
+    partition = access.config().getPartitionMap().getPartition(PROBE_ACCOUNT);
   }
 
   /** Takes the cluster directory, the Unix time of the first phase, and the seconds per phase. */

@@ -140,7 +140,9 @@ public final class Gateway implements Agent, AutoCloseable {
                 .formatted(CONNECT_TIMEOUT.toSeconds(), access.principal()));
       }
       isConnected |=
-          (isAvailable() && connection.isMapCurrent())
+          (isAvailable()
+                  && connection.isMapCurrent()
+                  && Arrays.stream(partitions).allMatch(PartitionClient::hasResponded))
               || closeReason != null
               || elapsedNs >= AVAILABILITY_TIMEOUT.toNanos();
       return isConnected;

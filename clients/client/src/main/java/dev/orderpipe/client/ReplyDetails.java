@@ -50,6 +50,7 @@ final class ReplyDetails {
             CancelDecisions.getOpenQuantity(buffer, offset),
             CancelDecisions.getPrice(buffer, offset),
             CancelDecisions.isNamedByReplace(buffer, offset));
+        result.setOrderUnchanged(CancelDecisions.wasUnchanged(buffer, offset));
       }
       case ACCOUNT_STATE -> {
         account.wrap(buffer, offset, length, VERSION);

@@ -38,6 +38,7 @@ public final class Result {
   private long openQuantity;
   private long price;
   private boolean isNamedByReplace;
+  private boolean wasOrderUnchanged;
   private @Nullable AccountType accountType;
   private @Nullable AccountStatus accountStatus;
   private @Nullable Page<OrderState> openOrders;
@@ -162,6 +163,14 @@ public final class Result {
     return isNamedByReplace;
   }
 
+  /**
+   * Returns whether no fill, replace, pending cancel or recall had affected that order before a
+   * cancel. It has a meaning only for an accepted cancel that is no duplicate.
+   */
+  public boolean wasOrderUnchanged() {
+    return wasOrderUnchanged;
+  }
+
   /** Returns the trading day with which that order was sent. */
   public int getOrderDay() {
     return orderDay;
@@ -210,6 +219,7 @@ public final class Result {
     copy.orderState = orderState;
     copy.control = control;
     copy.setOrderVersion(openQuantity, price, isNamedByReplace);
+    copy.wasOrderUnchanged = wasOrderUnchanged;
     copy.setAccountKind(accountType, accountStatus);
     copy.openOrders = openOrders;
     copy.positions = positions;
@@ -234,6 +244,7 @@ public final class Result {
     orderState = null;
     control = null;
     setOrderVersion(0, 0, /* isNamedByReplace= */ false);
+    wasOrderUnchanged = true;
     setAccountKind(null, null);
     openOrders = null;
     positions = null;
@@ -273,6 +284,10 @@ public final class Result {
     this.openQuantity = openQuantity;
     this.price = price;
     this.isNamedByReplace = isNamedByReplace;
+  }
+
+  void setOrderUnchanged(boolean wasOrderUnchanged) {
+    this.wasOrderUnchanged = wasOrderUnchanged;
   }
 
   void setAccountKind(@Nullable AccountType type, @Nullable AccountStatus status) {

@@ -1,8 +1,8 @@
 package dev.orderpipe.audit;
 
 import dev.orderpipe.audit.HistorySelection.UnprovedFiles;
-import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.protocol.partition.Partitions;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.subscriber.FeedEvent;
 import java.util.function.Predicate;

@@ -3,7 +3,6 @@ package dev.orderpipe.protocol.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import dev.orderpipe.protocol.Partitions;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

@@ -1,7 +1,7 @@
 package dev.orderpipe.stages.risk;
 
-import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.partition.HashRange;
+import dev.orderpipe.protocol.partition.Partitions;
 import dev.orderpipe.stages.table.LongTable;
 import java.util.Arrays;
 

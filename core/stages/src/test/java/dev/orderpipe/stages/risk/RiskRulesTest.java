@@ -15,8 +15,8 @@ import static dev.orderpipe.stages.LoggedRecord.createTradingDayChanged;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.Limits;
-import dev.orderpipe.protocol.Partitions;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.partition.Partitions;
 import dev.orderpipe.protocol.record.ConfigureEncoder;
 import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.protocol.record.RecordType;

@@ -1,7 +1,7 @@
 package dev.orderpipe.migration.risk;
 
 import dev.orderpipe.migration.record.AccountNumbers;
-import dev.orderpipe.protocol.Partitions;
+import dev.orderpipe.protocol.partition.Partitions;
 
 /** The risk stage's logged settings and its other scalar state, as a table with one row. */
 final class RiskSettings {

@@ -6,7 +6,7 @@ import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.client.TradingCalendar;
-import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.workload.generator.Brokerage;
 import java.io.IOException;
@@ -99,7 +99,7 @@ final class RunOperator implements AutoCloseable {
   private void awaitPendingCount(int maxCount) {
     while (results.size() > maxCount) {
       Result result = results.remove().join();
-      if (result.getReason() != Reason.OK) {
+      if (result.getOutcome() != Outcome.ACCEPTED) {
         throw new UncheckedIOException(
             new IOException("an operator command of the run got " + result));
       }

@@ -1,4 +1,4 @@
-package dev.orderpipe.protocol;
+package dev.orderpipe.protocol.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

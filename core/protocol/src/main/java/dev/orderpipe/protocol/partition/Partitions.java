@@ -1,7 +1,4 @@
-package dev.orderpipe.protocol;
-
-import dev.orderpipe.protocol.partition.HashRange;
-import dev.orderpipe.protocol.partition.PartitionMap;
+package dev.orderpipe.protocol.partition;
 
 /** The assignment of accounts before any split. {@link PartitionMap} has the current one. */
 public final class Partitions {

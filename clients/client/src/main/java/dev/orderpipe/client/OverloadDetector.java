@@ -10,10 +10,13 @@ import java.time.Duration;
  * journal/admission.md.
  */
 final class OverloadDetector {
-  private static final int SAMPLES_PER_MAX_DELAY = 50;
+  private static final int SAMPLES_PER_MAX_DELAY = 100;
 
   /** The length of a trend, and of the time without a refusal that ends an overload. */
-  private static final int TREND_SAMPLE_COUNT = 5;
+  private static final int TREND_SAMPLE_COUNT = 10;
+
+  /** A burst of 50 ms touches six samples. */
+  private static final int SURGE_SAMPLE_COUNT = 7;
 
   private static final double MIN_GROWTH_RATIO = 1.125;
   private static final double MIN_SURGE_RATIO = 1.5;
@@ -41,7 +44,10 @@ final class OverloadDetector {
   private long warmPeriodCount;
   private boolean hasRefusalInPeriod;
   private int growingSampleCount;
+
+  /** A sample without a surge subtracts only one, because every stall of the partition is one. */
   private int surgeSampleCount;
+
   private int slowSampleCount;
   private int samplesSinceRefusal;
   private boolean overloaded;
@@ -81,12 +87,12 @@ final class OverloadDetector {
     if (nowNs - sampleStartNs > maxDelayNs / SAMPLES_PER_MAX_DELAY) {
       finishSample(nowNs);
     }
-    if (overloaded || (delayNs <= maxDelayNs && surgeSampleCount < TREND_SAMPLE_COUNT)) {
+    if (overloaded || (delayNs <= maxDelayNs && surgeSampleCount < SURGE_SAMPLE_COUNT)) {
       return false;
     }
     overloaded = true;
     recordRefusal();
-    return growingSampleCount >= TREND_SAMPLE_COUNT;
+    return surgeSampleCount == SURGE_SAMPLE_COUNT || growingSampleCount >= SURGE_SAMPLE_COUNT;
   }
 
   boolean isOverloaded() {
@@ -113,11 +119,15 @@ final class OverloadDetector {
     slowSampleCount = isSlow ? slowSampleCount + 1 : 0;
     boolean isGrowing = offered.getRate() > MIN_GROWTH_RATIO * transmitted.getRate();
     growingSampleCount = isGrowing ? growingSampleCount + 1 : 0;
-    surgeSampleCount = isGrowing && isSurge() ? surgeSampleCount + 1 : 0;
+    boolean isLoadHigh = offered.getRate() > MIN_SURGE_RATIO * offered.getPeakRate();
+    boolean isSurge = isLoadHigh && isGrowing && !isSlow && isWarm();
+    surgeSampleCount = Math.clamp(surgeSampleCount + (isSurge ? 1 : -1), 0, SURGE_SAMPLE_COUNT);
     servedRate = Math.max(excessSampleCount == 0 ? 0 : servedRate, transmitted.getRate());
     boolean isExcess = offered.getRate() > MIN_SURGE_RATIO * servedRate;
     excessSampleCount = isExcess ? (excessSampleCount + 1) % FLOOD_SAMPLE_COUNT : 0;
-    if (overloaded && ++samplesSinceRefusal > TREND_SAMPLE_COUNT) {
+    // A fast moment of the partition does not end an overload whose load persists.
+    int endSampleCount = isLoadHigh ? SAMPLES_PER_MAX_DELAY : TREND_SAMPLE_COUNT;
+    if (overloaded && ++samplesSinceRefusal > endSampleCount) {
       overloaded = false;
       surgeSampleCount = 0;
     }
@@ -129,12 +139,6 @@ final class OverloadDetector {
       warmPeriodCount += decided.getTotal() >= WARM_UP_REQUEST_COUNT ? 1 : 0;
       hasRefusalInPeriod = false;
     }
-  }
-
-  private boolean isSurge() {
-    return offered.getRate() > MIN_SURGE_RATIO * offered.getPeakRate()
-        && slowSampleCount == 0
-        && isWarm();
   }
 
   private boolean isWarm() {

@@ -214,8 +214,7 @@ final class PartitionClient {
       replies.onReplies(session, node, buffer, offset, length, nowNs);
       repairs.recordReplyMessage();
       overload.recordSequence(replies.getConfirmedSequence());
-      // In an overload, only urgent requests can make the backlog that long.
-      window.getController().setFlooding(overload.isFlooding() && !isBacklogged());
+      window.getController().setLoad(classifyLoad());
     } else if (node.role() == Role.SEQUENCER
         && type == MessageType.SESSION_STATUS
         && length >= SessionStatusDecoder.BLOCK_LENGTH) {
@@ -446,6 +445,14 @@ final class PartitionClient {
     overload.recordRefusal();
     control.recordRefusal(overload.isSaturated());
     return true;
+  }
+
+  private WindowController.Load classifyLoad() {
+    // In an overload, only urgent requests can make the backlog that long.
+    if (overload.isOverloaded() && isBacklogged()) {
+      return WindowController.Load.URGENT_BACKLOG;
+    }
+    return overload.isFlooding() ? WindowController.Load.FLOOD : WindowController.Load.NORMAL;
   }
 
   private boolean isAwaitingAnswer() {

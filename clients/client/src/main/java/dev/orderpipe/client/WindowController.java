@@ -9,6 +9,15 @@ import dev.orderpipe.protocol.Limits;
  * journal/admission.md.
  */
 final class WindowController {
+  /** Decides the session's part of {@link #SHARED_ALLOWANCE}. */
+  enum Load {
+    NORMAL,
+    /** It gives up throughput for the sake of the others' delay. */
+    FLOOD,
+    /** It has queued cancels that it cannot refuse, and that equal rates would delay for long. */
+    URGENT_BACKLOG
+  }
+
   /** Also the least limit. It must amortize the fixed cost of a round on the slowest machine. */
   static final int MIN_ALLOWANCE = 512;
 
@@ -21,6 +30,8 @@ final class WindowController {
   /** A flooding session with a larger share has too few others to protect. */
   private static final double MAX_RESTRICTED_SHARE = 0.9;
 
+  private static final int URGENT_WEIGHT = 2;
+
   /** Bounds the effect of an idle period on the share. */
   private static final int MAX_DECIDED_PER_CONFIRMED = 64;
 
@@ -29,7 +40,7 @@ final class WindowController {
 
   private long minRoundTripNs = Long.MAX_VALUE;
   private long commitDelayNs;
-  private boolean flooding;
+  private Load load = Load.NORMAL;
   private long limit = MIN_ALLOWANCE;
 
   // Decaying sums: this session's requests, and those of all sessions.
@@ -41,9 +52,8 @@ final class WindowController {
     commitDelayNs = delayNs;
   }
 
-  /** A flooding session gives up throughput for the sake of the others' delay. */
-  void setFlooding(boolean flooding) {
-    this.flooding = flooding;
+  void setLoad(Load load) {
+    this.load = load;
   }
 
   /**
@@ -71,7 +81,12 @@ final class WindowController {
 
   private long getAllowance() {
     double share = confirmedSum / Math.max(1, decidedSum);
-    boolean isRestricted = flooding && share < MAX_RESTRICTED_SHARE;
-    return MIN_ALLOWANCE + (isRestricted ? 0 : (long) (share * SHARED_ALLOWANCE));
+    double part =
+        switch (load) {
+          case NORMAL -> share;
+          case FLOOD -> share < MAX_RESTRICTED_SHARE ? 0 : share;
+          case URGENT_BACKLOG -> Math.min(1, URGENT_WEIGHT * share);
+        };
+    return MIN_ALLOWANCE + (long) (part * SHARED_ALLOWANCE);
   }
 }

@@ -37,14 +37,34 @@ class OverloadDetectorTest {
   }
 
   @Test
-  void everySurgeIsAnOverloadAfterATenthOfTheDelayLimit() {
+  void everySurgeIsAnOverloadWithinATenthOfTheDelayLimit() {
     for (int round = 0; round < 3; round++) {
       warmUp();
       assertThat(detector.isOverloaded()).isFalse();
-      assertThat(findOverloadStart(3000, 3 * CAPACITY, CAPACITY)).isBetween(80, 130);
+      assertThat(findOverloadStart(3000, 3 * CAPACITY, CAPACITY)).isBetween(60, 90);
       assertThat(detector.isOverloaded()).isTrue();
       assertThat(detector.isSaturated()).isTrue();
     }
+  }
+
+  @Test
+  void aStallDuringASurgeDoesNotRestartItsDetection() {
+    warmUp();
+    assertThat(findOverloadStart(50, 3 * CAPACITY, CAPACITY)).isEqualTo(NEVER);
+    assertThat(findOverloadStart(15, 3 * CAPACITY, 0)).isEqualTo(NEVER);
+
+    assertThat(findOverloadStart(1000, 3 * CAPACITY, CAPACITY)).isBetween(0, 55);
+  }
+
+  @Test
+  void overloadOutlastsAFastMomentOfThePartition() {
+    warmUp();
+    findOverloadStart(200, 3 * CAPACITY, CAPACITY);
+
+    findOverloadStart(300, 3 * CAPACITY, 3 * CAPACITY);
+    assertThat(detector.isOverloaded()).isTrue();
+    findOverloadStart(20, PEAK, CAPACITY);
+    assertThat(detector.isOverloaded()).isFalse();
   }
 
   @Test
@@ -53,7 +73,7 @@ class OverloadDetectorTest {
     sessionCount = 60;
     warmUp();
     warmUp();
-    assertThat(findOverloadStart(1000, 3 * CAPACITY, CAPACITY)).isBetween(80, 130);
+    assertThat(findOverloadStart(1000, 3 * CAPACITY, CAPACITY)).isBetween(60, 90);
   }
 
   @Test

@@ -20,7 +20,7 @@ class WindowControllerTest {
   @ValueSource(longs = {400_000, 3_000_000, 6_000_000})
   void aSoleSessionFillsThePipelineAndQueuesAllAllowances(long baseDelayNs) {
     WindowController controller = new WindowController();
-    controller.setFlooding(true);
+    controller.setLoad(WindowController.Load.FLOOD);
     runRounds(baseDelayNs, controller);
     assertThat(controller.getLimit() - baseDelayNs / SERVICE_NS)
         .isCloseTo(MIN_ALLOWANCE + SHARED_ALLOWANCE, withinPercentage(5));
@@ -30,11 +30,23 @@ class WindowControllerTest {
   void aFloodingSessionQueuesOnlyTheLeastAllowanceBeforeOthers() {
     WindowController first = new WindowController();
     WindowController second = new WindowController();
-    first.setFlooding(true);
-    second.setFlooding(true);
+    first.setLoad(WindowController.Load.FLOOD);
+    second.setLoad(WindowController.Load.FLOOD);
     second.recordReply(1, 400_000);
     runRounds(400_000, first, second);
     assertThat(first.getLimit()).isCloseTo(MIN_ALLOWANCE + 200, withinPercentage(5));
+  }
+
+  @Test
+  void aSessionWithAnUrgentBacklogGetsALargerShare() {
+    WindowController urgent = new WindowController();
+    WindowController other = new WindowController();
+    urgent.setLoad(WindowController.Load.URGENT_BACKLOG);
+    other.recordReply(1, 400_000);
+
+    runRounds(400_000, urgent, other);
+
+    assertThat(urgent.getLimit()).isGreaterThan(2 * other.getLimit());
   }
 
   @Test

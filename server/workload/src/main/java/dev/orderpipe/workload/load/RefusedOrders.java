@@ -11,18 +11,23 @@ final class RefusedOrders {
   private static final int INDEX_BITS = 20;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-  /** Keys plus 1, where a later one overwrites an earlier one. Empty until the first refusal. */
-  private long[] keys = {};
+  /**
+   * Keys plus 1, where a later one overwrites an earlier one. Allocating it at the first refusal
+   * would stall all senders for 30 ms.
+   */
+  private final long[] keys = new long[1 << INDEX_BITS];
+
+  private boolean isEmpty = true;
 
   void recordRefusal(GeneratedRequest request) {
     if (request.getType() == RecordType.ORDER) {
-      keys = keys.length == 0 ? new long[1 << INDEX_BITS] : keys;
+      isEmpty = false;
       keys[getIndex(request.getKey())] = request.getKey() + 1;
     }
   }
 
   boolean isCancelOfRefusedOrder(GeneratedRequest request) {
-    return keys.length > 0
+    return !isEmpty
         && request.getType().hasOrderId()
         && keys[getIndex(request.getOrderKey())] == request.getOrderKey() + 1;
   }

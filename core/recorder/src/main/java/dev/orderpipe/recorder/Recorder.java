@@ -129,7 +129,9 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
         && open.maintenance().isRefilled();
   }
 
-  @Override
+  @Override public void recordLiveReader(long nowNs) { progress.recordLiveSubscriber(nowNs); }
+
+@Override
   public boolean isAtLimit() {
     return limitGauge.get() != 0;
   }

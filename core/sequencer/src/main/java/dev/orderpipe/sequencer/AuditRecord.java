@@ -33,7 +33,10 @@ public interface AuditRecord {
   default void onPartitionState(
       long stableIndex, long commitIndex, boolean isConnected, boolean refusesOrders) {}
 
-  /** Reports the trading day that is open after the committed entry at {@code index}. */
+  /** Makes new decisions available to the feed without delay, for some seconds. */
+ default void recordLiveReader(long nowNs) {}
+
+/** Reports the trading day that is open after the committed entry at {@code index}. */
   default void onEntry(long index, int tradingDay) {}
 
   /** Like {@link #onEntry}, for a snapshot that replaces all entries through {@code index}. */

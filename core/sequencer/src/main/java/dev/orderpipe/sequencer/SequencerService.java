@@ -1,5 +1,12 @@
 package dev.orderpipe.sequencer;
 
+import dev.orderpipe.sequencer.site.ChildLearner;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.sequencer.site.EntryCopier;
+import java.util.function.IntFunction;
+import dev.orderpipe.protocol.transport.SlotChannel;
+import dev.orderpipe.sequencer.site.SplitAgent;
+
 import dev.orderpipe.consensus.LogListener;
 import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.control.health.ClusterMonitor;
@@ -76,22 +83,20 @@ public final class SequencerService implements NodeService, LogListener {
   private final MessageRouter router;
   private final SlotReplacer replacer;
   private final SiteAgent sites;
-  private final FeedClient feed;
-  private final AcceptedDataLoss dataLoss;
+private final SplitAgent splits; private final IntFunction<FeedClient> feedsByPartition; private final AcceptedDataLoss dataLoss;
   private @Nullable LogAppender leader;
 
   public SequencerService(
       NodeId self,
       SequencerSettings settings,
-      RefillConfig refill,
+      ClusterConfig config,
       Environment environment,
       Transport transport,
       ReplicatedLog log,
       AuditRecord auditRecord,
       LogMigration migration,
       Disk dataDisk,
-      FeedClient feed) {
-    this.feed = feed;
+      IntFunction<FeedClient> feedsByPartition) { this.feedsByPartition = feedsByPartition;
     this.settings = settings;
     this.environment = environment;
     this.transport = transport;
@@ -122,7 +127,9 @@ public final class SequencerService implements NodeService, LogListener {
             transport.getActiveVersion(),
             metrics);
     router = new MessageRouter(clients, monitor, batching, link, commits);
-    sites = new SiteAgent(self, transport.getSlotChannel(), log, committed, monitor, environment);
+    SlotChannel channel = transport.getSlotChannel();
+splits = new SplitAgent(self, config, channel, log, committed, monitor, auditRecord, environment);
+sites = new SiteAgent(self, channel, log, committed, monitor, splits, environment);
     announcer = new Announcer(self, transport, log, committed, monitor, auditRecord);
     heartbeat =
         new Heartbeat(
@@ -142,8 +149,7 @@ public final class SequencerService implements NodeService, LogListener {
         new SlotReplacer(
             new ReplacementContext(
                 settings.partition().partition(),
-                self,
-                refill,
+                self, config.refill(),
                 transport.getSlotChannel(),
                 environment.getRandom()),
             committed,
@@ -170,7 +176,8 @@ public final class SequencerService implements NodeService, LogListener {
 
   @Override
   public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
-    router.onMessage(sender, type, buffer, offset, length);
+    // Before its fork, a child has the parent's sessions, which a client must not take for its own.
+if (sender.getNode() != null || !committed.getSites().isUnforkedChild()) { router.onMessage(sender, type, buffer, offset, length); }
   }
 
   @Override
@@ -230,7 +237,7 @@ public final class SequencerService implements NodeService, LogListener {
 
   @Override
   public void onEntry(long index, long view, long digest, Buffer payload, int offset, int length) {
-    boolean wasDeciding = committed.getSites().isDeciding();
+    boolean wasDeciding = committed.getSites().isDeciding(); boolean wasUnforked = committed.getSites().isUnforkedChild();
     window.recordBatch(index, length);
     batching.recordCommit(index);
 
@@ -241,9 +248,9 @@ public final class SequencerService implements NodeService, LogListener {
       heartbeat.markBusy();
     }
     environment.recordSequence(committed.getLastSequence());
-    auditRecord.onEntry(index, getAuditDay());
-    if (leader != null && wasDeciding != committed.getSites().isDeciding()) {
-      // Neither kind of leader appends after such an entry, so the log has no uncommitted one.
+    auditRecord.onEntry(index, getAuditDay()); splits.onEntry(payload, offset, length);
+    if (leader != null && (wasDeciding != committed.getSites().isDeciding() || wasUnforked != committed.getSites().isUnforkedChild())) {
+      // No kind of leader appends after such an entry, so the log has no uncommitted one.
       onLeadershipLost();
       startLeader();
     }
@@ -270,19 +277,7 @@ public final class SequencerService implements NodeService, LogListener {
     Stamper stamper =
         new Stamper(log, committed, window, monitor.getClusterClock(), settings.maxPayloadBytes());
     if (!committed.getSites().isDeciding()) {
-      leader =
-          new Learner(
-              environment,
-              log,
-              monitor,
-              stamper,
-              sites,
-              feed,
-              commits.getLastDigest(),
-              () -> {
-                commits.raiseEpoch(monitor.getEpoch() + 1);
-                heartbeat.requestTick();
-              });
+leader = createLearner(stamper);
       return;
     }
     SessionIntake intake = clients.startIntake(stamper, batching, settings.maxPayloadBytes());
@@ -302,7 +297,18 @@ public final class SequencerService implements NodeService, LogListener {
             dataLoss);
   }
 
-  /** A migration and a close that its downtime has delayed still belong to the release's day. */
+  private LogAppender createLearner(Stamper stamper) {
+    boolean isChild = committed.getSites().isUnforkedChild();
+    int sourcePartition = isChild ? committed.getSplits().getPendingPlan().parent() : settings.partition().partition();
+    EntryCopier copier = new EntryCopier(environment, log, monitor, stamper, feedsByPartition.apply(sourcePartition), commits.getLastDigest(),
+            () -> {
+              commits.raiseEpoch(monitor.getEpoch() + 1);
+              heartbeat.requestTick();
+            });
+    return isChild ? new ChildLearner(log, stamper, splits, copier) : new Learner(environment, log, monitor, stamper, sites, copier);
+  }
+
+/** A migration and a close that its downtime has delayed still belong to the release's day. */
   private int getAuditDay() {
     return committed.lacksMigratedCheckpoint()
         ? migration.getDayNumber()
@@ -311,7 +317,7 @@ public final class SequencerService implements NodeService, LogListener {
 
   private void warnIfSettingsDiffer() {
     PartitionSettings logged = committed.getSettings();
-    if (logged != null && !logged.equals(settings.partition())) {
+    if (logged != null && !committed.getSites().isUnforkedChild() && !logged.equals(settings.partition())) {
       LOG.warn("The configured {} has no effect: the log holds {}", settings.partition(), logged);
     }
   }

@@ -1,5 +1,8 @@
 package dev.orderpipe.sequencer;
 
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.PartitionConfig;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.consensus.LogSettings;
@@ -118,14 +121,14 @@ final class TestCluster {
         new SequencerService(
             id,
             settings,
-            RefillConfig.createDefault(List.of()),
+            ClusterConfig.createDefault(1, 1, 1, List.of(new PartitionConfig(endpoint.transport().getSettings().nodeAddresses()))),
             endpoint.process(),
             endpoint.transport(),
             log,
             log::getDurableSnapshotIndex,
             LogMigration.NONE,
             data,
-            new FeedClient(
+            _ -> new FeedClient(
                 endpoint.process(),
                 endpoint.transport().getSettings(),
                 Key.generate(new SplittableRandom(1))));

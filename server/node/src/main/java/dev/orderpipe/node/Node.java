@@ -94,7 +94,7 @@ public final class Node implements Agent {
         new ServiceFactory(
                 node.id(),
                 settings,
-                identity.cluster().refill(),
+                
                 environment,
                 transport,
                 disks,

@@ -48,7 +48,7 @@ public record NodeSettings(
     PartitionSettings partitionSettings =
         new PartitionSettings(
             partition,
-            cluster.getPartitionCount(),
+            cluster.getPartitionMap().getInitialCount(),
             cluster.accountCount(),
             limits.maxOpenOrders(),
             cluster.testCluster());

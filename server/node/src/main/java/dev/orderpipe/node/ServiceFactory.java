@@ -32,7 +32,7 @@ import java.io.IOException;
 record ServiceFactory(
     NodeId self,
     NodeSettings settings,
-    RefillConfig refill,
+    
     Environment environment,
     Transport transport,
     NodeDisks disks,
@@ -51,15 +51,14 @@ record ServiceFactory(
     SequencerService sequencer =
         new SequencerService(
             self,
-            settings.sequencer(),
-            refill,
+            settings.sequencer(), identity.cluster(),
             environment,
             transport,
             log,
             recorder,
             new SequencerMigration(settings.sequencer().endOfDay()),
             disks.data(),
-            new FeedClient(environment, transport.getSettings(), deriveFeedKey()));
+            partition -> new FeedClient(environment, identity.cluster().getTransportSettings(partition), deriveFeedKey()));
     log.requireWitnesses();
     log.setListener(hooks.decorateLogListener(sequencer));
     transport.getBulkTransport().listen(sequencer.getRestorePoints().createHandler(log));

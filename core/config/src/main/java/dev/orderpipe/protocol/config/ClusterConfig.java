@@ -1,5 +1,7 @@
 package dev.orderpipe.protocol.config;
 
+import dev.orderpipe.protocol.partition.SplitPlan;
+
 import static dev.orderpipe.protocol.Ranges.checkRange;
 
 import dev.orderpipe.protocol.Limits;
@@ -48,6 +50,8 @@ public record ClusterConfig(
   public static final long DEFAULT_ACCOUNT_COUNT = 60_000;
   public static final int DEFAULT_GATEWAY_COUNT = 20;
   static final int MAX_PARTITION_COUNT = PartitionMap.MAX_PARTITION_COUNT;
+
+/** A committed split follows its plan in the log, so it has a higher one. */ private static final long PENDING_FORK_SEQUENCE = 0;
 
   public ClusterConfig {
     partitions = List.copyOf(partitions);
@@ -117,7 +121,20 @@ public record ClusterConfig(
         });
   }
 
-  public PartitionMap getPartitionMap() {
+  /**
+   * Adds the child of {@code plan} before its commit, for that child's nodes and their supervisors.
+   * Its boundary is provisional, so the result must not route requests.
+   */
+  public ClusterConfig withPendingChild(SplitPlan plan) {
+    Split split = new Split(plan.parent(), plan.child(), partitionMap.getRange(plan.parent()).lastHash(), PENDING_FORK_SEQUENCE);
+    return withSplit(split, new PartitionConfig(plan.findSite(getSiteId()).nodeAddresses()));
+  }
+
+  public boolean isPendingChild(int partition) {
+    return partitionMap.findOrigin(partition).filter(split -> split.forkSequence() == PENDING_FORK_SEQUENCE).isPresent();
+  }
+
+public PartitionMap getPartitionMap() {
     return partitionMap;
   }
 

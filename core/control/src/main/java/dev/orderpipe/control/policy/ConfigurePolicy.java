@@ -22,7 +22,8 @@ public final class ConfigurePolicy implements Policy {
   @Override
   public @Nullable ControlRecord selectRecord(
       SequencerState state, ClusterHealth health, long nowNs) {
-    if (state.getSettings() != null) {
+    // The child of a split has no empty log, unless an operator has formatted all its sequencers.
+if (state.getSettings() != null || settings.partition() >= settings.partitionCount()) {
       return null;
     }
     return settings.testCluster() && !state.isTestCluster()

@@ -32,7 +32,12 @@ public record HashRange(long firstHash, long lastHash) {
     return lastHash - firstHash == -1 || containsHash(hashAccount(account));
   }
 
-  @Override
+  /** Returns the share of {@code totalCount} evenly hashed accounts, rounded to the nearest one. */
+  public long estimateAccountCount(long totalCount) {
+    return (Math.unsignedMultiplyHigh(lastHash - firstHash, 2 * totalCount) + 1) / 2;
+  }
+
+@Override
   public String toString() {
     return "%016x-%016x".formatted(firstHash, lastHash);
   }

@@ -29,7 +29,7 @@ public sealed interface SplitMessage extends SiteMessage {
    *     cancelled
    * @param lastAttempt the highest attempt that this partition has prepared or cancelled
    * @param queriedAttempt that of the command's plan, which has {@code state}
-   * @param readySites bit {@code i} is set while the child at {@code pending.sites().get(i)}
+   * @param followingSites bit {@code i} is set while the child at {@code pending.sites().get(i)}
    *     follows
    * @param supervisorPort that of the sender's site
    */
@@ -44,7 +44,7 @@ public sealed interface SplitMessage extends SiteMessage {
       long lastAttempt,
       long queriedAttempt,
       AttemptState state,
-      int readySites,
+      int followingSites,
       int supervisorPort)
       implements SplitMessage {}
 
@@ -54,11 +54,10 @@ public sealed interface SplitMessage extends SiteMessage {
    *
    * @param available whether every group of the child has a live majority
    * @param maxVersion the newest version that all 12 nodes respond with and support, or 0
-   * @param lastSequence the end of the last entry that the child's stages have applied
+   * @param appliedIndex the last entry that a majority of each stage has applied
    */
   record ChildStatus(
-      long siteId, long attempt, int child, boolean available, int maxVersion, long lastSequence)
-      implements SplitMessage {}
+      long siteId, long attempt, int child, boolean available, int maxVersion, long commitIndex, long appliedIndex) implements SplitMessage {}
 
   /**
    * {@code parentSite} has the current addresses, and the sender is its sequencer in {@code slot}.

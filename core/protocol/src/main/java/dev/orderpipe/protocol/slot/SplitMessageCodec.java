@@ -49,13 +49,13 @@ final class SplitMessageCodec {
         status.reserved().writeTo(output.putChar((char) status.mapVersion()));
         status.pending().writeTo(output);
         output.putLong(status.lastAttempt()).putLong(status.queriedAttempt());
-        output.put((byte) STATES.indexOf(status.state())).put((byte) status.readySites());
+        output.put((byte) STATES.indexOf(status.state())).put((byte) status.followingSites());
         output.putChar((char) status.supervisorPort());
       }
       case ChildStatus status -> {
         output.put(CHILD_STATUS).putLong(status.siteId()).putLong(status.attempt());
         output.putChar((char) status.child()).put(Flags.encode(status.available()));
-        output.put((byte) status.maxVersion()).putLong(status.lastSequence());
+        output.put((byte) status.maxVersion()).putLong(status.commitIndex()); output.putLong(status.appliedIndex());
       }
       case ParentStatus status -> {
         status.parentSite().writeTo(output.put(PARENT_STATUS));
@@ -99,7 +99,7 @@ final class SplitMessageCodec {
               input.getChar(),
               input.get() != 0,
               Byte.toUnsignedInt(input.get()),
-              input.getLong());
+              input.getLong(), input.getLong());
       case PARENT_STATUS ->
           new ParentStatus(
               Site.readFrom(input),

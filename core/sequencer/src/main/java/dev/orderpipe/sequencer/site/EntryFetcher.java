@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads another site's decided entries in order, from the feed of its sequencers. It fetches
+ * Reads another log's decided entries in order, from the feed of its sequencers. It fetches
  * several ranges of sequence numbers at once, because one connection can neither fill a long link
  * nor hide the retransmission of a lost packet. See journal/standby-link.md.
  */
@@ -75,21 +75,21 @@ final class EntryFetcher implements AutoCloseable {
   }
 
   /**
-   * Repeats the failed fetches, and requests what {@code source} has announced in {@code status}.
+   * Repeats the failed fetches, and requests what {@code source} has through {@code lastSequence}.
    */
-  void requestEntries(Site source, Status status, long nowNs) {
+  void requestEntries(Site source, int leaderSlot, long lastSequence, long nowNs) {
     if (nowNs >= nextRetryNs) {
-      retryRanges(source, status.slot(), nowNs);
+      retryRanges(source, leaderSlot, nowNs);
     }
-    while (requestedSequence < status.lastSequence() && ranges.size() < MAX_RANGES) {
-      int slot = selectSlot(status.slot(), nowNs);
+    while (requestedSequence < lastSequence && ranges.size() < MAX_RANGES) {
+      int slot = selectSlot(leaderSlot, nowNs);
       if (slot == NO_SLOT || nextRetryNs != NO_RETRY) {
         return;
       }
       Range range = freeRanges.isEmpty() ? new Range() : freeRanges.removeLast();
       range.reset(
           requestedSequence + 1,
-          Math.min(status.lastSequence(), requestedSequence + RANGE_BYTES / recordBytes));
+          Math.min(lastSequence, requestedSequence + RANGE_BYTES / recordBytes));
       requestedSequence = range.lastSequence;
       ranges.add(range);
       startFetch(range, source, slot);

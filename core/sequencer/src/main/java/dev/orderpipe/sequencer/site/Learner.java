@@ -24,8 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The leader of a site that does not decide. It appends the other site's entries unchanged, so the
- * local log is a prefix of that site's, and the local stages compute the same digests. Its only
+ * The leader of a site that does not decide. It copies the other site's entries. Its only
  * entry of its own is the {@link TimelineStarted} that makes this site the primary.
  */
 public final class Learner implements LogAppender {
@@ -45,62 +44,39 @@ public final class Learner implements LogAppender {
   private final ClusterMonitor monitor;
   private final Stamper stamper;
   private final SiteAgent agent;
-  private final Runnable rewindAction;
   private final RandomGenerator random;
-  private final EntryFetcher fetcher;
-  private final CheckpointGate gate;
-  private final RewindPolicy rewinds;
-  private final AtomicLong divergedGauge;
-  private final AtomicLong gapGauge;
+  private final EntryCopier copier;
   private final WaitMeter waits;
   private final long startNs;
-  private long lastDigest;
-  private boolean hasOtherHistory;
   private boolean isPromotionDue;
 
   // The first entry that was copied with a high lag; 0 once the lag is low again.
   private long catchUpSequence;
   private long catchUpStartNs;
 
-  /** {@code rewindAction} restarts the stages from the stable checkpoint without a log entry. */
   public Learner(
       Environment environment,
       ReplicatedLog log,
       ClusterMonitor monitor,
       Stamper stamper,
       SiteAgent agent,
-      FeedClient feed,
-      long lastDigest,
-      Runnable rewindAction) {
+EntryCopier copier) {
     this.log = log;
     this.monitor = monitor;
     this.stamper = stamper;
     this.agent = agent;
-    this.lastDigest = lastDigest;
-    this.rewindAction = rewindAction;
-    random = environment.getRandom();
-    fetcher = new EntryFetcher(environment, feed, stamper.getState().getLastSequence());
-    gate = new CheckpointGate(monitor);
+this.copier = copier; random = environment.getRandom();
     waits = new WaitMeter(environment.getMetrics(), environment.getClock().getMonotonicNs());
     startNs = monitor.getObservedNs();
-    rewinds = new RewindPolicy(startNs);
-    divergedGauge = environment.getMetrics().register(SiteMetrics.DIVERGED);
-    gapGauge = environment.getMetrics().register(SiteMetrics.HAS_GAP);
   }
 
   @Override
   public void reviewCluster() {
     long nowNs = monitor.getObservedNs();
-    if (!monitor.isIsolated()
-        && (rewinds.selectRecord(stamper.getState(), monitor, nowNs) != null
-            || gate.pollTimeout(nowNs))) {
-      rewindAction.run();
-    }
+copier.reviewCluster();
     Command command = agent.pollCommand(getSites().getMap());
     isPromotionDue |=
         command != null && command.action() == Action.PROMOTE && permitsPromotion(nowNs);
-    divergedGauge.set(isDiverged() ? 1 : 0);
-    gapGauge.set(fetcher.hasGap() ? 1 : 0);
   }
 
   private boolean permitsPromotion(long nowNs) {
@@ -113,7 +89,7 @@ public final class Learner implements LogAppender {
       return isOtherSiteSilent; // Otherwise the other site decides, or is about to.
     }
     // What has already arrived from a lost primary must not be lost too.
-    return !isOtherSiteSilent || isDiverged() || fetcher.peekEntry() == null;
+    return !isOtherSiteSilent || copier.isDiverged() || !copier.hasFetchedEntry();
   }
 
   @Override
@@ -130,18 +106,18 @@ public final class Learner implements LogAppender {
     }
     Status source = agent.findLastStatus();
     if (source != null && isFollowing()) {
-      fetcher.requestEntries(agent.getOtherSite(), source, nowNs);
+      copier.requestEntries(agent.getOtherSite(), source.slot(), source.lastSequence(), nowNs);
     }
     return batchCount;
   }
 
   private WaitMeter.Cause findWaitCause() {
-    if (fetcher.peekEntry() == null) {
+    if (!copier.hasFetchedEntry()) {
       return WaitMeter.Cause.LINK;
     } else if (!log.canAppend()) {
       return WaitMeter.Cause.LOG;
     }
-    return gate.isWaiting() ? WaitMeter.Cause.CHECKPOINT : WaitMeter.Cause.STAGES;
+    return copier.isWaitingForCheckpoint() ? WaitMeter.Cause.CHECKPOINT : WaitMeter.Cause.STAGES;
   }
 
   private void reportCatchUp(long nowNs) {
@@ -197,43 +173,14 @@ public final class Learner implements LogAppender {
   }
 
   private boolean copyNextEntry() {
-    DecidedEntry entry = fetcher.peekEntry();
-    for (;
-        entry != null && entry.getLastSequence() <= stamper.getState().getLastSequence();
-        entry = fetcher.peekEntry()) {
-      fetcher.skipEntry();
-    }
-    if (entry == null
-        || !isFollowing()
-        || !stamper.isWindowOpen(monitor.getPipelineIndex())
-        || !gate.admitsEntry(entry, monitor.getObservedNs())) {
-      return false;
-    }
-    if (entry.getIndex() != log.getLastIndex() + 1 || !entry.isSuccessorOf(lastDigest)) {
-      hasOtherHistory = true;
-      LOG.error(
-          "The other site's log does not continue entry {} of this one, which ends at sequence"
-              + " number {}",
-          log.getLastIndex(),
-          stamper.getState().getLastSequence());
-      return false;
-    }
-    stamper.appendCopy(
-        entry.getView(), entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
-    lastDigest = entry.getDigest();
-    fetcher.skipEntry();
-    return true;
-  }
+DecidedEntry entry = isFollowing() ? copier.peekAdmittedEntry() : null;
+if (entry != null) { copier.copyEntry(entry); } return entry != null; }
 
   private boolean isFollowing() {
-    return !hasOtherHistory
+    return !copier.hasOtherHistory()
         && !agent.isRemoved()
         && !getSites().isDeciding()
         && getSites().getRole() != SiteRole.SUPERSEDED;
-  }
-
-  private boolean isDiverged() {
-    return hasOtherHistory || gate.hasMismatch();
   }
 
   private SiteState getSites() {
@@ -243,14 +190,12 @@ public final class Learner implements LogAppender {
   @Override
   public long getNextDeadlineNs() {
     return isFollowing() && agent.findLastStatus() != null
-        ? fetcher.getNextDeadlineNs()
+        ? copier.getNextDeadlineNs()
         : Long.MAX_VALUE;
   }
 
   @Override
   public void close() {
-    fetcher.close();
-    divergedGauge.set(0);
-    gapGauge.set(0);
+copier.close();
   }
 }

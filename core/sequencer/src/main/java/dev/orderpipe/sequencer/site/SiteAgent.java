@@ -39,7 +39,7 @@ public final class SiteAgent implements SlotChannel.SiteListener {
   private final SlotChannel channel;
   private final ReplicatedLog log;
   private final SequencerState committed;
-  private final ClusterMonitor monitor;
+  private final ClusterMonitor monitor; private final SplitAgent splits;
   private final Clock clock;
   private final Metrics metrics;
   private final AtomicLong lagMillis;
@@ -62,8 +62,7 @@ public final class SiteAgent implements SlotChannel.SiteListener {
       SlotChannel channel,
       ReplicatedLog log,
       SequencerState committed,
-      ClusterMonitor monitor,
-      Environment environment) {
+      ClusterMonitor monitor, SplitAgent splits, Environment environment) { this.splits = splits;
     this.self = self;
     this.channel = channel;
     this.log = log;
@@ -81,7 +80,7 @@ public final class SiteAgent implements SlotChannel.SiteListener {
 
   /** Is called at each heartbeat. */
   public void runTick(boolean caughtUp, long nowNs) {
-    isCaughtUp = caughtUp;
+    isCaughtUp = caughtUp; 
     adoptMap(getCommittedMap());
     if (!getOtherSite().exists()) {
       lagMillis.set(0);
@@ -107,24 +106,20 @@ public final class SiteAgent implements SlotChannel.SiteListener {
     return maxLagMillis > 0 && lagMillis.get() > maxLagMillis && committed.getSites().isDeciding();
   }
 
-  /** Returns the newest version that the standby's nodes support, which is 0 while it is silent. */
-  public int getStandbyMaxVersion() {
-    if (!getOtherSite().exists()) {
-      return Integer.MAX_VALUE;
-    }
+  /** Returns the newest version that a standby and a pending child support; 0 while one is silent. */
+  public int getStandbyMaxVersion() { if (!getOtherSite().exists()) { return splits.getChildMaxVersion(); }
     Status status = findRecentStatus();
-    return status == null ? 0 : status.maxVersion();
+    return status == null ? 0 : Math.min(status.maxVersion(), splits.getChildMaxVersion());
   }
 
   @Override
   public void onSiteMessage(SiteMessage message, int principal, InetSocketAddress source) {
-    long nowNs = clock.getMonotonicNs();
-    adoptMap(getCommittedMap());
-    switch (message) {
+    if (committed.getSites().isUnforkedChild() && !(message instanceof SplitMessage)) { return; }
+    long nowNs = clock.getMonotonicNs(); adoptMap(getCommittedMap()); switch (message) {
       case MapRequest _ ->
           channel.sendMessage(new MapUpdate(newestMap, getStandbySequence()), principal, source);
       case MapUpdate(SiteMap map, _) -> adoptMap(map);
-      case SplitMessage _ -> {}
+      case SplitMessage split -> splits.onMessage(split, principal, source, isCaughtUp);
       case Status status -> onStatus(status, source, nowNs);
       case Command received -> {
         if (received.siteId() == getSiteId() && isCaughtUp) {
@@ -151,7 +146,8 @@ public final class SiteAgent implements SlotChannel.SiteListener {
     }
   }
 
-  private void adoptMap(SiteMap map) {
+  private void adoptMap(SiteMap map) { if (committed.getSites().isUnforkedChild()) { return; // The map has the parent's nodes.
+ }
     if (map.isNewerThan(newestMap)) {
       boolean keepsSites =
           map.primary().id() == newestMap.primary().id()
@@ -243,14 +239,13 @@ public final class SiteAgent implements SlotChannel.SiteListener {
     return committed.getSites().getMap();
   }
 
-  long getSiteId() {
+  SplitAgent getSplits() { return splits; }
+
+long getSiteId() {
     return channel.getSiteId();
   }
 
-  /** Returns the local site with the current addresses of its slots. */
-  Site getLocalSite() {
-    return new Site(getSiteId(), NodeId.ALL.stream().map(channel::getAddress).toList());
-  }
+  Site getLocalSite() { return splits.getLocalSite(); }
 
   Site getOtherSite() {
     return newestMap.getOtherSite(getSiteId());
@@ -288,7 +283,7 @@ public final class SiteAgent implements SlotChannel.SiteListener {
   }
 
   /** A command must not wait for a later view, because its operator may have given up by then. */
-  public void discardCommand() {
+  public void discardCommand() { splits.discardCommand();
     command = null;
   }
 }

@@ -83,7 +83,7 @@ final class CommitHandler {
     byte[] snapshot = migration.convertSnapshot(index, storedSnapshot);
     state.restoreSnapshot(snapshot);
     version.activateVersion(state.getActiveVersion());
-    restorePoints.recordBase(index, snapshot, state.getStableCheckpoint());
+    restorePoints.recordBase(index, snapshot, state);
     monitor.getClusterClock().setCurrentDay(state.getCalendar().getDays().currentDay());
     lastDigest = digest;
     catchUpIndex = Long.MAX_VALUE;

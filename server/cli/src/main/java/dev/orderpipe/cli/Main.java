@@ -1,5 +1,6 @@
 package dev.orderpipe.cli;
 
+import dev.orderpipe.cli.admin.SplitCommand;
 import dev.orderpipe.cli.admin.AcceptDataLossCommand;
 import dev.orderpipe.cli.admin.ActivateVersionCommand;
 import dev.orderpipe.cli.admin.DownCommand;
@@ -96,7 +97,7 @@ public final class Main {
           InstrumentsCommand.class,
           MaxPriceAgeCommand.class,
           ControlsCommand.class,
-          ResizeCommand.class,
+          ResizeCommand.class, SplitCommand.class,
           AuditCommand.class,
           FollowCommand.class,
           BackupCommand.class,

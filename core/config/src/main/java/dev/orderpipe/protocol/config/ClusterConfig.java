@@ -1,5 +1,7 @@
 package dev.orderpipe.protocol.config;
 
+import dev.orderpipe.protocol.site.Site;
+
 import dev.orderpipe.protocol.partition.SplitPlan;
 
 import static dev.orderpipe.protocol.Ranges.checkRange;
@@ -127,7 +129,15 @@ public record ClusterConfig(
    */
   public ClusterConfig withPendingChild(SplitPlan plan) {
     Split split = new Split(plan.parent(), plan.child(), partitionMap.getRange(plan.parent()).lastHash(), PENDING_FORK_SEQUENCE);
-    return withSplit(split, new PartitionConfig(plan.findSite(getSiteId()).nodeAddresses()));
+    return withSplit(split, createChildConfig(plan.findSite(getSiteId()))); }
+
+  /** Gives the hosts of {@code site} their names from this file. */
+  public PartitionConfig createChildConfig(Site site) {
+    List<InetAddress> named = getHosts().stream().map(Host::address).toList();
+    return new PartitionConfig(site.nodeAddresses().stream().map(address -> {
+      int index = named.indexOf(address.getAddress());
+      return index < 0 ? address : new InetSocketAddress(named.get(index), address.getPort());
+    }).toList());
   }
 
   public boolean isPendingChild(int partition) {
@@ -230,19 +240,17 @@ public PartitionMap getPartitionMap() {
   }
 
   public NodeConfig getNode(int partition, NodeId id) {
-    String name =
-        partition == 0 && partitionMap.getInitialCount() == 1
-            ? id.toString()
-            : "p" + partition + "-" + id;
-    return new NodeConfig(
-        name,
+    return new NodeConfig(getNodeName(partition, id),
         partition,
         id,
         partitions.get(partition).getAddress(id),
         getSlotTable(partition).getGeneration(id));
   }
 
-  /** Returns all nodes, ordered by partition and node index. */
+  /** A split renames no node. */
+  public String getNodeName(int partition, NodeId id) { return partition == 0 && partitionMap.getInitialCount() == 1 ? id.toString() : "p" + partition + "-" + id; }
+
+/** Returns all nodes, ordered by partition and node index. */
   public List<NodeConfig> getNodes() {
     return IntStream.range(0, partitions.size())
         .boxed()

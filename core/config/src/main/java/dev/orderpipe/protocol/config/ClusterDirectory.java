@@ -1,5 +1,8 @@
 package dev.orderpipe.protocol.config;
 
+import java.util.regex.Pattern;
+import java.nio.file.StandardCopyOption;
+
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -14,7 +17,9 @@ import java.nio.file.Path;
 
 /** The layout of a cluster directory. A client needs only its configuration and one key. */
 public record ClusterDirectory(Path path) {
-  public ClusterDirectory {
+  private static final Pattern PARTITION_HEADER = Pattern.compile("(?m)^\\h*\\[\\[\\h*partition\\h*]]");
+
+public ClusterDirectory {
     path = path.toAbsolutePath().normalize();
   }
 
@@ -43,7 +48,39 @@ public record ClusterDirectory(Path path) {
     Directories.syncPath(path);
   }
 
-  public Path getConfigFile() {
+  /**
+   * Appends the partitions of the splits that the configuration file lacks, and keeps its other
+   * lines. Returns the number of partitions in the file.
+   */
+  public int appendSplits(ClusterConfig config) throws IOException {
+    String text = Files.readString(getConfigFile());
+    // Parsing would look up host names, and a supervisor calls this every second.
+    int storedCount = (int) PARTITION_HEADER.matcher(text).results().count();
+    if (storedCount >= config.getPartitionCount()) {
+      return storedCount;
+    }
+    StringBuilder extended = new StringBuilder(text);
+    for (int partition = storedCount; partition < config.getPartitionCount(); partition++) {
+      extended.append(ConfigFormatter.formatPartition(config, partition));
+    }
+    if (!ConfigParser.parseConfig(getConfigFile().toString(), extended.toString()).getPartitionMap().equals(config.getPartitionMap())) {
+      throw new ConfigException(getConfigFile() + " has other partitions than the cluster");
+    }
+    replaceConfigText(extended.toString());
+    return config.getPartitionCount();
+  }
+
+  /** Replaces the configuration file atomically, and keeps its permissions. */
+  public void replaceConfigText(String text) throws IOException {
+    Path temporary = path.resolve("cluster.toml.tmp");
+    Files.copy(getConfigFile(), temporary, StandardCopyOption.COPY_ATTRIBUTES, StandardCopyOption.REPLACE_EXISTING);
+    Files.writeString(temporary, text);
+    Directories.syncPath(temporary);
+    Files.move(temporary, getConfigFile(), StandardCopyOption.ATOMIC_MOVE);
+    Directories.syncPath(path);
+  }
+
+public Path getConfigFile() {
     return path.resolve("cluster.toml");
   }
 

@@ -40,7 +40,7 @@ public final class PlacementRules {
   }
 
   /** Checks that addresses are unique, and that no single failure costs a group its majority. */
-  static void checkPlacement(ClusterConfig config) {
+  public static void checkPlacement(ClusterConfig config) {
     Map<InetSocketAddress, NodeConfig> nodesByAddress = new HashMap<>();
     boolean isSingleMachine = config.isSingleMachine();
     for (NodeConfig node : config.getNodes()) {

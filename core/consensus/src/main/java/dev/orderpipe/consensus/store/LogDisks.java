@@ -1,5 +1,8 @@
 package dev.orderpipe.consensus.store;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
 import dev.orderpipe.protocol.Limits;
@@ -15,7 +18,10 @@ public final class LogDisks {
         || !SegmentNames.listNumbers(dataDisk).isEmpty();
   }
 
-  /**
+  /** Returns whether {@code dataDirectory} has had a log. It takes no lock. */
+  public static boolean hasVoteFile(Path dataDirectory) { return Files.exists(dataDirectory.resolve(VoteFile.FILE_NAME)); }
+
+/**
    * Creates an empty log. It writes no proof, because the disk may replace one that held
    * acknowledged entries: the first start of a cluster needs all three members.
    */

@@ -1,5 +1,7 @@
 package dev.orderpipe.sequencer.site;
 
+import dev.orderpipe.control.health.NodeCondition;
+
 import dev.orderpipe.sequencer.AuditRecord;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.partition.ChildSite;
@@ -89,7 +91,7 @@ public final class SplitAgent {
 
   void onMessage(SplitMessage message, int principal, InetSocketAddress source, boolean isCaughtUp) {
     if (committed.getSites().isUnforkedChild()) {
-      parentStatus = message instanceof ParentStatus status ? status : parentStatus;
+      if (message instanceof ParentStatus status && (parentStatus == null || status.lastSequence() >= parentStatus.lastSequence())) { parentStatus = status; }
       return;
     }
     switch (message) {
@@ -127,11 +129,9 @@ public final class SplitAgent {
     }
     if (status.siteId() == channel.getSiteId()) {
       auditRecord.recordLiveReader(nowNs);
-      if (log.isLeader()) {
-        
-        channel.sendToPartition(
-            status.child(), new ParentStatus(getLocalSite(), self.slot(), committed.getLastSequence()), source);
-      }
+      // Followers answer too, because the child may not know the leader's address.
+      int leaderSlot = log.getLeaderSlot() == ReplicatedLog.NO_LEADER ? self.slot() : log.getLeaderSlot();
+      channel.sendToPartition(status.child(), new ParentStatus(getLocalSite(), leaderSlot, committed.getLastSequence()), source);
     }
   }
 
@@ -183,7 +183,7 @@ public final class SplitAgent {
             channel.getSiteId(),
             plan.attempt(),
             plan.child(),
-            monitor.isAvailable(),
+            NodeId.ALL.stream().allMatch(node -> monitor.getCondition(node) == NodeCondition.LIVE),
             monitor.getCommonMaxVersion(),
             log.getCommitIndex(),
             monitor.getPipelineIndex());
@@ -201,7 +201,7 @@ public final class SplitAgent {
     }
   }
 
-  /** Returns the last status of the parent's leader, however old. */
+  /** Returns the newest status of the parent, however old. */
   @Nullable ParentStatus findParentStatus() {
     return parentStatus;
   }

@@ -24,4 +24,6 @@ final class NodeParameters {
   NodeConfig selectNode(Cluster cluster) {
     return cluster.selectNode(name);
   }
+
+boolean isConfigured(Cluster cluster) { return cluster.config().getNodes().stream().anyMatch(node -> node.name().equals(name)); }
 }

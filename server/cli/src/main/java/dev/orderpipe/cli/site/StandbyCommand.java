@@ -87,6 +87,6 @@ public final class StandbyCommand implements Callable<Integer> {
   private int selectBasePort(ClusterConfig original) {
     return placement.hasHosts()
         ? HostPlacementOptions.DEFAULT_BASE_PORT
-        : original.refill().supervisorPort() + original.getNodes().size() + 1;
+        : Math.max(original.refill().supervisorPort() + original.getNodes().size(), original.getNodes().stream().mapToInt(node -> node.address().getPort()).max().orElseThrow()) + 1;
   }
 }

@@ -1,5 +1,7 @@
 package dev.orderpipe.supervisor.node;
 
+import dev.orderpipe.supervisor.split.ChildStarter;
+
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.multicast.LinkSender;
@@ -69,10 +71,13 @@ public final class NodeRunner {
     }
     MemoryBudget budget = cluster.createCheckedBudget(memory, node.address().getAddress());
     Key key = cluster.directory().getKeyFiles().readNodeKey();
-    NodeIdentity identity =
-        new NodeIdentity(cluster.config(), node, key, ProcessHandle.current().pid());
+    
     try (Closeable _ = acquirePidFile(mode)) {
       Ports.checkBindable(node.name(), node.address());
+      startLogging(mode); if (cluster.config().isPendingChild(node.partition())) {
+        ChildStarter.seedSlot(cluster, node);
+      }
+      NodeIdentity identity = createIdentity(key);
       try (NodeStorage storage = cluster.openStorage(node);
           SystemEnvironment environment = new SystemEnvironment(profile.polling())) {
         // On a saturated machine every cycle waits for a core, and sampling would add a tenth.
@@ -84,7 +89,6 @@ public final class NodeRunner {
             profile,
             memory.machineBytes() / Math.max(1, countLocalNodes()),
             environment.getMetrics().register(LinkSender.RING_BYTES_METRIC)::get);
-        startLogging(mode);
 
         if (node.id().role() == Role.SEQUENCER || cluster.config().compression()) {
           ZstdLibrary.loadLibrary();
@@ -110,7 +114,16 @@ public final class NodeRunner {
     }
   }
 
-  private NodeDisks addArchive(NodeDisks disks) {
+  /** The seed of a child may have brought its parent's slot table. */
+  private NodeIdentity createIdentity(Key key) {
+    ClusterConfig config = cluster.config();
+    if (config.isPendingChild(node.partition())) {
+      config = cluster.directory().applyStoredSlotTables(config);
+    }
+    return new NodeIdentity(config, node, key, ProcessHandle.current().pid());
+  }
+
+private NodeDisks addArchive(NodeDisks disks) {
     AuditArchive archive = AuditArchive.of(cluster.directory(), node);
     Path dataDirectory = cluster.directory().getDataDirectory(node);
     return archive.isEnabled()

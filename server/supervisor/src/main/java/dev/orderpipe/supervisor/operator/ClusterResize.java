@@ -94,16 +94,7 @@ public final class ClusterResize {
   /** Writes the keys of the new gateways, then replaces {@code cluster.toml} atomically. */
   public ClusterConfig writeFiles() throws IOException {
     directory.getKeyFiles().addGatewayKeys(config.gatewayCount());
-    Path temporary = directory.path().resolve("cluster.toml.tmp");
-    Files.copy(
-        directory.getConfigFile(),
-        temporary,
-        StandardCopyOption.COPY_ATTRIBUTES,
-        StandardCopyOption.REPLACE_EXISTING);
-    Files.writeString(temporary, text);
-    Directories.syncPath(temporary);
-    Files.move(temporary, directory.getConfigFile(), StandardCopyOption.ATOMIC_MOVE);
-    Directories.syncPath(directory.path());
+directory.replaceConfigText(text);
     return config;
   }
 

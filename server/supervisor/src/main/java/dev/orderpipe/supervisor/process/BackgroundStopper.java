@@ -55,7 +55,7 @@ public final class BackgroundStopper {
   }
 
   /** Stops the background processes that own {@code files}, and returns their number. */
-  static int stopProcesses(List<PidFile> files) throws IOException {
+  public static int stopProcesses(List<PidFile> files) throws IOException {
     List<ProcessHandle> processes = findProcesses(files);
     processes.forEach(ProcessHandle::destroy);
     Polling.Condition stopped = () -> findProcesses(files).isEmpty();

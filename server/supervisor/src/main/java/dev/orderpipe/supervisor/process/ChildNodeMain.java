@@ -1,5 +1,7 @@
 package dev.orderpipe.supervisor.process;
 
+import dev.orderpipe.supervisor.split.ChildStarter;
+
 import dev.orderpipe.io.system.disk.PrivateFiles;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
@@ -36,7 +38,7 @@ public final class ChildNodeMain {
     ChildProcess.detachFromParent();
     PrivateFiles.restrictCreationMask();
     try {
-      Cluster cluster = Cluster.open(new ClusterDirectory(Path.of(arguments[1])));
+      Cluster cluster = ChildStarter.openCluster(new ClusterDirectory(Path.of(arguments[1])));
       new NodeRunner(cluster, cluster.selectNode(arguments[2]))
           .runNode(LaunchMode.valueOf(arguments[3]), createOpener.apply(cluster.directory()));
     } catch (Exception e) {

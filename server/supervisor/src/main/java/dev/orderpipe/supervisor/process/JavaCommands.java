@@ -50,7 +50,7 @@ public final class JavaCommands {
   }
 
   /** Returns the memory that the nodes of {@code config} would find on this machine. */
-  static HostMemory predictNodeMemory(ClusterConfig config) throws IOException {
+  public static HostMemory predictNodeMemory(ClusterConfig config) throws IOException {
     return HostInspector.predictNodeMemory(readNodeOptions(config, config.getNodes().getFirst()));
   }
 

@@ -1,5 +1,8 @@
 package dev.orderpipe.supervisor.process;
 
+import dev.orderpipe.protocol.config.ClusterDirectory;
+import java.util.function.Supplier;
+
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.node.slot.HostAgent;
 import dev.orderpipe.protocol.config.ClusterConfig;
@@ -27,12 +30,12 @@ final class SupervisionLoop implements Agent {
   private static final long IDLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
   private final Map<NodeConfig, SupervisedNode> nodes = new ConcurrentHashMap<>();
-  private final Cluster cluster;
+  private final ClusterDirectory directory; private final Supplier<ClusterConfig> splitSource;
   private final HostAgent agent;
   private long nextPollNs;
 
-  SupervisionLoop(Cluster cluster, HostAgent agent) {
-    this.cluster = cluster;
+  /** {@code splitSource} supplies the configuration with the newest splits, and a pending one. */
+SupervisionLoop(ClusterDirectory directory, HostAgent agent, Supplier<ClusterConfig> splitSource) { this.directory = directory; this.splitSource = splitSource;
     this.agent = agent;
   }
 
@@ -56,7 +59,7 @@ final class SupervisionLoop implements Agent {
     nodes.values().forEach(SupervisedNode::endSupervision);
   }
 
-  private void pollNodes() {
+  private void pollNodes() { agent.adoptSplits(splitSource.get()); Cluster cluster = new Cluster(directory, agent.getConfig());
     for (NodeConfig node : agent.getNodes()) {
       nodes
           .computeIfAbsent(node, _ -> new SupervisedNode(cluster, node))
@@ -71,10 +74,10 @@ final class SupervisionLoop implements Agent {
 
   /** A replaced node stops by itself. It is killed only if its slot has returned to its port. */
   private void retireNode(NodeConfig node) {
-    PidFile pidFile = cluster.getPidFile(node);
+    PidFile pidFile = PidFile.of(directory, node.getFileName());
     try {
       if (!pidFile.isOwned()) {
-        LOG.warn("{} has been replaced, and will not be restarted", node.getFileName());
+        LOG.warn("{} has been replaced or discarded, and will not be restarted", node.getFileName());
         Objects.requireNonNull(nodes.remove(node)).endSupervision();
       } else if (agent.getNodes().stream()
           .map(NodeConfig::address)
@@ -88,7 +91,7 @@ final class SupervisionLoop implements Agent {
 
   /** A fenced node leaves the table that replaced it in its data directory. */
   private boolean isAssigned(NodeConfig node) {
-    ClusterConfig stored = cluster.directory().applyStoredSlotTables(agent.getConfig());
+    ClusterConfig stored = directory.applyStoredSlotTables(agent.getConfig());
     agent.adoptTable(node.partition(), stored.getSlotTable(node.partition()));
     return agent.getNodes().contains(node);
   }

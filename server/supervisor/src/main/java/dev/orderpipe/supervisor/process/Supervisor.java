@@ -1,5 +1,7 @@
 package dev.orderpipe.supervisor.process;
 
+import dev.orderpipe.supervisor.split.SplitWatcher;
+
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.io.system.scheduling.PollingSettings;
@@ -56,7 +58,7 @@ public final class Supervisor {
       HostMemory memory = JavaCommands.predictNodeMemory(cluster.config());
       HostAgent agent = new HostAgent(cluster.config(), host, memory, key, environment, disk);
       agent.measureLoad(HostInspector::readProcessorLoad, HostInspector.THIS_HOST.coreCount());
-      SupervisionLoop loop = new SupervisionLoop(cluster, agent);
+      SupervisionLoop loop = new SupervisionLoop(cluster.directory(), agent, new SplitWatcher(cluster)::getNodeConfig);
       Runtime.getRuntime().addShutdownHook(new Thread(loop::endSupervision));
       while (Files.exists(getPidFile().path())) {
         environment.runCycle(loop);

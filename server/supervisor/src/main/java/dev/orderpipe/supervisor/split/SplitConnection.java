@@ -1,0 +1,58 @@
+package dev.orderpipe.supervisor.split;
+
+import dev.orderpipe.protocol.slot.SplitMessage.AttemptState;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.ClusterDirectory;
+import java.io.IOException;
+import dev.orderpipe.io.system.scheduling.PollingSettings;
+import dev.orderpipe.protocol.auth.Principals;
+import dev.orderpipe.node.split.SplitClient;
+import dev.orderpipe.node.split.SplitLayout;
+import dev.orderpipe.protocol.partition.SplitPlan;
+import dev.orderpipe.io.system.SystemEnvironment;
+
+/** A {@link SplitClient} on this machine's network. Only one thread may use it. */
+public final class SplitConnection implements AutoCloseable {
+  private final SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE);
+  private final SplitFiles files;
+  private final SplitClient client;
+
+  public SplitConnection(ClusterDirectory directory) throws IOException {
+    files = new SplitFiles(directory);
+    client =
+        new SplitClient(
+            environment,
+            directory.getKeyFiles().readClientKey(Principals.OPERATOR),
+            (agent, condition) -> {
+              while (!condition.getAsBoolean()) {
+                environment.runCycle(agent);
+              }
+            });
+  }
+
+  public SplitClient getClient() {
+    return client;
+  }
+
+  /** Asks the nodes for splits that {@code config} lacks, and stores them in the directory. */
+  public SplitLayout updateLayout(ClusterConfig config) throws IOException {
+    SplitLayout stored = files.readLayout(config);
+    SplitPlan plan = stored.pending();
+    // The data of a child may be deleted only on its parent's word.
+    AttemptState state = plan.exists() ? client.queryState(config, plan) : AttemptState.CANCELLED;
+    if (state == AttemptState.PENDING || state == AttemptState.UNKNOWN) {
+      return stored;
+    } else if (plan.exists() && state == AttemptState.CANCELLED) {
+      files.cancelPlan(plan, config);
+    }
+    SplitLayout found =
+        client.discoverSplits(state == AttemptState.COMMITTED ? client.addSplits(config, plan.child()) : config);
+    files.storeLayout(found, state == AttemptState.COMMITTED ? plan : SplitPlan.NONE);
+    return files.readLayout(found.config());
+  }
+
+  @Override
+  public void close() {
+    environment.close();
+  }
+}

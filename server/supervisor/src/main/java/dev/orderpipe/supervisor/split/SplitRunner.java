@@ -1,0 +1,112 @@
+package dev.orderpipe.supervisor.split;
+
+import dev.orderpipe.supervisor.process.BackgroundStarter;
+import dev.orderpipe.protocol.partition.ChildSite;
+import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.supervisor.support.CommandException;
+import java.util.function.Consumer;
+import java.time.Duration;
+import java.io.IOException;
+import java.net.InetAddress;
+import dev.orderpipe.supervisor.process.JavaCommands;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.orderpipe.supervisor.Ports;
+import java.util.Set;
+import dev.orderpipe.protocol.partition.Split;
+import dev.orderpipe.node.split.SplitLayout;
+import dev.orderpipe.protocol.partition.SplitPlan;
+import dev.orderpipe.node.split.SplitProcedure;
+import dev.orderpipe.node.split.SplitProcedure.Standby;
+
+/** Runs a {@link SplitProcedure} for the cluster directory of this machine. */
+public final class SplitRunner implements SplitProcedure.Listener, AutoCloseable {
+  private final Cluster cluster;
+  private final SplitFiles files;
+  private final SplitConnection connection;
+  private final ChildPlacement placement;
+  private final int parent;
+  private final Consumer<String> report;
+  private final SplitProcedure procedure;
+  private SplitPlan startedPlan = SplitPlan.NONE;
+  private boolean isCancelling;
+
+  public SplitRunner(Cluster cluster, int parent, ChildPlacement placement, Consumer<String> report) throws IOException {
+    this.cluster = cluster;
+    this.parent = parent;
+    this.placement = placement;
+    this.report = report;
+    files = new SplitFiles(cluster.directory());
+    connection = new SplitConnection(cluster.directory());
+    ClusterConfig config = connection.updateLayout(cluster.config()).config();
+    if (parent < 0 || parent >= config.getPartitionCount()) {
+      connection.close();
+      throw CommandException.forBadInput(
+          "--partition must be from 0 to %d, but is %d".formatted(config.getPartitionCount() - 1, parent));
+    }
+    procedure = new SplitProcedure(connection.getClient(), config, parent, this);
+  }
+
+  /** Finishes the split of an interrupted command, if there is one, instead of starting another. */
+  public Split splitPartition(Duration timeout) throws IOException {
+    Split split = procedure.splitPartition(files.readRequestedPlan(cluster.config()), timeout);
+    files.deleteRequestedPlan();
+    return split;
+  }
+
+  /** Returns false if there was nothing to cancel. */
+  public boolean cancelSplit(Duration timeout) throws IOException {
+    isCancelling = true;
+    return procedure.cancelSplit(timeout);
+  }
+
+  @Override
+  public List<ChildSite> placeChild(ClusterConfig config, @Nullable Standby standby) throws IOException {
+    List<ChildSite> sites;
+    try {
+      sites = placement.placeChild(config, parent, standby);
+    } catch (IllegalArgumentException e) {
+      throw CommandException.forBadInput(e);
+    }
+    SplitPlan plan = new SplitPlan(/* attempt= */ 1, parent, config.getPartitionCount(), sites);
+    Cluster grown = new Cluster(cluster.directory(), config.withPendingChild(plan));
+    for (InetAddress host : Set.copyOf(sites.getFirst().hosts())) {
+      if (Ports.isLocal(host)) {
+        grown.createCheckedBudget(JavaCommands.predictNodeMemory(grown.config()), host);
+      }
+    }
+    return sites;
+  }
+
+  @Override
+  public void onPlan(SplitPlan plan) throws IOException {
+    List<InetAddress> hosts =
+        plan.sites().stream().filter(site -> site.siteId() == cluster.config().getSiteId()).flatMap(site -> site.hosts().stream()).toList();
+    if (!hosts.isEmpty() && !placement.hosts().isEmpty() && !Set.copyOf(placement.hosts()).equals(Set.copyOf(hosts))) {
+      throw CommandException.forFailure(
+          "partition %d is already being split onto other hosts; omit --hosts to wait for that, or add --cancel".formatted(parent));
+    }
+    files.writeRequestedPlan(plan);
+  }
+
+  @Override
+  public SplitLayout updateLayout(ClusterConfig config) throws IOException {
+    SplitLayout layout = connection.updateLayout(config);
+    if (config.isSingleMachine() && !isCancelling && layout.pending().exists() && !layout.pending().equals(startedPlan)) {
+      startedPlan = layout.pending();
+      BackgroundStarter.startUnsupervisedNodes(new Cluster(cluster.directory(), layout.getNodeConfig()), layout.listPendingNodes());
+    }
+    return layout;
+  }
+
+  @Override
+  public void onWait(String cause) {
+    report.accept(cause);
+  }
+
+  @Override
+  public void close() {
+    connection.close();
+  }
+}

@@ -1,8 +1,5 @@
 package dev.orderpipe.cli.admin;
 
-import dev.orderpipe.supervisor.split.ChildStarter;
-import dev.orderpipe.supervisor.split.SplitConnection;
-
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.LaunchMode;
 import dev.orderpipe.supervisor.node.NodeOpener;
@@ -19,14 +16,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Cluster configured = parameters.openCluster();
-    if (!parameters.isConfigured(configured)) {
-      // Without a supervisor, nothing else on this machine learns of a split.
-      try (SplitConnection connection = new SplitConnection(configured.directory())) {
-        connection.updateLayout(configured.config());
-      }
-    }
-    Cluster cluster = parameters.isConfigured(configured) ? configured : ChildStarter.openCluster(configured.directory());
+    Cluster cluster = parameters.openCluster();
     new NodeRunner(cluster, parameters.selectNode(cluster))
         .runNode(LaunchMode.FOREGROUND, NodeOpener.DEFAULT);
     return 0;

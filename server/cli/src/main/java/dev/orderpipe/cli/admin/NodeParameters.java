@@ -1,5 +1,7 @@
 package dev.orderpipe.cli.admin;
 
+import dev.orderpipe.supervisor.split.ChildStarter;
+
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.Cluster;
@@ -18,12 +20,10 @@ final class NodeParameters {
   private String name;
 
   Cluster openCluster() throws IOException {
-    return Cluster.open(directory.getDirectory());
+    return ChildStarter.openCluster(directory.getDirectory(), name);
   }
 
   NodeConfig selectNode(Cluster cluster) {
     return cluster.selectNode(name);
   }
-
-boolean isConfigured(Cluster cluster) { return cluster.config().getNodes().stream().anyMatch(node -> node.name().equals(name)); }
 }

@@ -38,7 +38,7 @@ public final class ChildNodeMain {
     ChildProcess.detachFromParent();
     PrivateFiles.restrictCreationMask();
     try {
-      Cluster cluster = ChildStarter.openCluster(new ClusterDirectory(Path.of(arguments[1])));
+      Cluster cluster = ChildStarter.openCluster(new ClusterDirectory(Path.of(arguments[1])), arguments[2]);
       new NodeRunner(cluster, cluster.selectNode(arguments[2]))
           .runNode(LaunchMode.valueOf(arguments[3]), createOpener.apply(cluster.directory()));
     } catch (Exception e) {

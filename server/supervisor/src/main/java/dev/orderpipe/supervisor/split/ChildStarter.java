@@ -45,10 +45,16 @@ public final class ChildStarter {
     this.node = node;
   }
 
-  /** Returns the cluster with the nodes of a pending child. */
-  public static Cluster openCluster(ClusterDirectory directory) throws IOException {
-    ClusterConfig config = Cluster.open(directory).config();
-    return new Cluster(directory, new SplitFiles(directory).readLayout(config).getNodeConfig());
+  /** Returns the cluster as the node {@code nodeName} sees it, which may be one of a pending child. */
+  public static Cluster openCluster(ClusterDirectory directory, String nodeName) throws IOException {
+    Cluster cluster = Cluster.open(directory);
+    if (cluster.config().getNodes().stream().anyMatch(node -> node.name().equals(nodeName))) {
+      return cluster;
+    }
+    // Without a supervisor, nothing else on this machine learns of a split.
+    try (SplitConnection connection = new SplitConnection(directory)) {
+      return new Cluster(directory, connection.updateLayout(cluster.config()).getNodeConfig());
+    }
   }
 
   /**

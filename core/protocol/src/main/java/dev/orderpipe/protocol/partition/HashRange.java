@@ -32,12 +32,7 @@ public record HashRange(long firstHash, long lastHash) {
     return lastHash - firstHash == -1 || containsHash(hashAccount(account));
   }
 
-  /** Returns the share of {@code totalCount} evenly hashed accounts, rounded to the nearest one. */
-  public long estimateAccountCount(long totalCount) {
-    return (Math.unsignedMultiplyHigh(lastHash - firstHash, 2 * totalCount) + 1) / 2;
-  }
-
-@Override
+  @Override
   public String toString() {
     return "%016x-%016x".formatted(firstHash, lastHash);
   }

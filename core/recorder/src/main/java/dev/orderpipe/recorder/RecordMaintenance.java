@@ -60,6 +60,9 @@ final class RecordMaintenance implements Agent, Worker.Job {
       new Assessment(NO_VERSION, NO_VERSION, /* isVerified= */ false);
   private volatile boolean isFull;
 
+  /** A gap that ends by this sequence number lacks only rows of a parent. */
+  private volatile long inheritedSequence;
+
   // While a job runs, only it uses these fields.
   private long startNs;
   private long nextLimitsNs;
@@ -98,6 +101,10 @@ final class RecordMaintenance implements Agent, Worker.Job {
 
   boolean isFull() {
     return isFull;
+  }
+
+  void setInheritedSequence(long sequence) {
+    inheritedSequence = sequence;
   }
 
   void setRefusesOrders(boolean refusesOrders) {
@@ -168,6 +175,7 @@ final class RecordMaintenance implements Agent, Worker.Job {
   private void assessGaps() throws IOException {
     long version = store.getGapVersion();
     List<RecordStore.Gap> gaps = retention.listRequiredGaps(tradingDay);
+    gaps.removeIf(gap -> gap.lastSequence() <= inheritedSequence);
     boolean awaitsEarlierDays = updateEarlierDaysDeadline();
     try {
       unavailableGaps.updateGaps(gaps, filler::isUnavailable);

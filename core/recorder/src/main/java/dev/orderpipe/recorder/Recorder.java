@@ -62,6 +62,7 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
   private @Nullable OpenRecord open;
   private long storedCheckpointIndex;
   private long stableIndex;
+  private long inheritedSequence;
   private long syncedDecisionBytes;
   private boolean wasRefilled;
 
@@ -129,9 +130,17 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
         && open.maintenance().isRefilled();
   }
 
-  @Override public void recordLiveReader(long nowNs) { progress.recordLiveSubscriber(nowNs); }
+  @Override
+  public void setInheritedSequence(long sequence) {
+    inheritedSequence = sequence;
+  }
 
-@Override
+  @Override
+  public void recordLiveReader(long nowNs) {
+    progress.recordLiveSubscriber(nowNs);
+  }
+
+  @Override
   public boolean isAtLimit() {
     return limitGauge.get() != 0;
   }
@@ -150,6 +159,7 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     long nowNs = context.environment().getClock().getMonotonicNs();
     RecordMaintenance maintenance = open.maintenance();
     maintenance.setRefusesOrders(refusesOrders);
+    maintenance.setInheritedSequence(inheritedSequence);
     open.writer().setPaused(!maintenance.mayGrow());
     boolean isFailing = open.writer().isFailing();
     limitGauge.set(isFailing || maintenance.isFull() || decisions.hasLargeBacklog(nowNs) ? 1 : 0);

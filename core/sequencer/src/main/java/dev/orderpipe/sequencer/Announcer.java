@@ -62,6 +62,7 @@ final class Announcer {
 
   /** Reports to both peers and to the local monitor, which judges this member like any other. */
   void sendReport(boolean caughtUp, boolean lowDisk) {
+    auditRecord.setInheritedSequence(committed.getInheritedSequence());
     auditRecord.onPartitionState(
         committed.getStableCheckpoint().index(),
         Math.max(log.getCommitIndex(), monitor.getMajorityIndex(Role.SEQUENCER)),

@@ -34,9 +34,12 @@ public interface AuditRecord {
       long stableIndex, long commitIndex, boolean isConnected, boolean refusesOrders) {}
 
   /** Makes new decisions available to the feed without delay, for some seconds. */
- default void recordLiveReader(long nowNs) {}
+  default void recordLiveReader(long nowNs) {}
 
-/** Reports the trading day that is open after the committed entry at {@code index}. */
+  /** Declares that a parent has the rows through {@code sequence}, so this record may lack them. */
+  default void setInheritedSequence(long sequence) {}
+
+  /** Reports the trading day that is open after the committed entry at {@code index}. */
   default void onEntry(long index, int tradingDay) {}
 
   /** Like {@link #onEntry}, for a snapshot that replaces all entries through {@code index}. */

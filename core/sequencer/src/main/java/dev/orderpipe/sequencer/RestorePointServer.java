@@ -1,10 +1,8 @@
 package dev.orderpipe.sequencer;
 
-import java.util.Optional;
-import dev.orderpipe.control.state.SequencerState;
-
 import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.control.state.RestorePoint;
+import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.control.state.StableCheckpoint;
 import dev.orderpipe.control.state.StageDigests;
 import dev.orderpipe.io.Network;
@@ -13,6 +11,7 @@ import dev.orderpipe.protocol.transport.BulkTransport;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a backup the newest stable checkpoint. Its request is an empty bulk message. */
@@ -29,8 +28,9 @@ public final class RestorePointServer {
   private static final byte[] SEED_REQUEST = {0};
 
   private byte[] checkpointSnapshot = {};
-  
-/** The first state of a split's child, until it has a later stable checkpoint. */ private volatile byte @Nullable [] seed;
+
+  /** The first state of a split's child, until it has a later stable checkpoint. */
+  private volatile byte @Nullable [] seed;
 
   private volatile boolean caughtUp;
   private volatile long lastChangeSequence;
@@ -48,20 +48,34 @@ public final class RestorePointServer {
         ByteBuffer.wrap(response).getLong(), state.length == 0 ? null : new RestorePoint(state));
   }
 
-  /** Returns the first checkpoint of a split's child, or nothing if its group has moved on. Blocking. */
-  public static Optional<RestorePoint> fetchSeed(BulkTransport transport, NodeId sequencer) throws IOException {
+  /**
+   * Returns the first checkpoint of a split's child, or nothing if its group has moved on.
+   * Blocking.
+   */
+  public static Optional<RestorePoint> fetchSeed(BulkTransport transport, NodeId sequencer)
+      throws IOException {
     byte[] state = transport.exchange(sequencer, SEED_REQUEST);
     return state.length == 0 ? Optional.empty() : Optional.of(new RestorePoint(state));
   }
 
-/** Returns a thread-safe handler that passes all other requests to {@code next}. */
+  /** Returns a thread-safe handler that passes all other requests to {@code next}. */
   public Network.BulkHandler createHandler(Network.BulkHandler next) {
     return (request, response) -> {
       boolean isSeedRequest = Arrays.equals(request, SEED_REQUEST);
-      if (request.length > 0 && !isSeedRequest) { next.handle(request, response); return; }
+      if (request.length > 0 && !isSeedRequest) {
+        next.handle(request, response);
+        return;
+      }
       byte[] currentSeed = seed;
-      if (isSeedRequest && currentSeed != null) { response.append(currentSeed); return; }
-      if (!caughtUp) { throw new IOException("it has not caught up with its group"); } else if (isSeedRequest) { return; }
+      if (isSeedRequest && currentSeed != null) {
+        response.append(currentSeed);
+        return;
+      }
+      if (!caughtUp) {
+        throw new IOException("it has not caught up with its group");
+      } else if (isSeedRequest) {
+        return;
+      }
       Stable current = stable;
       response.append(ByteBuffer.allocate(Long.BYTES).putLong(lastChangeSequence).array());
       if (current != null) {
@@ -84,8 +98,8 @@ public final class RestorePointServer {
 
   /** The log of a restored cluster starts with a snapshot that is stable already. */
   void recordBase(long index, byte[] snapshot, SequencerState state) {
-StableCheckpoint checkpoint = state.getStableCheckpoint();
-seed = checkpoint.index() == index && state.getSites().isUnforkedChild() ? snapshot : null;
+    StableCheckpoint checkpoint = state.getStableCheckpoint();
+    seed = checkpoint.index() == index && state.getSites().isUnforkedChild() ? snapshot : null;
     checkpointSnapshot = snapshot;
     stable =
         checkpoint.index() == index
@@ -94,7 +108,8 @@ seed = checkpoint.index() == index && state.getSites().isUnforkedChild() ? snaps
   }
 
   void recordEntry(long lastSequence, @Nullable ControlRecord record) {
-    if (record instanceof ControlRecord.CheckpointStable checkpoint) { seed = null;
+    if (record instanceof ControlRecord.CheckpointStable checkpoint) {
+      seed = null;
       stable = new Stable(ByteBuffer.wrap(checkpointSnapshot), checkpoint.digests());
     } else if (!(record instanceof ControlRecord.Checkpoint)) {
       lastChangeSequence = lastSequence;

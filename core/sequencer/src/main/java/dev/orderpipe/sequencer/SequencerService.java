@@ -1,12 +1,5 @@
 package dev.orderpipe.sequencer;
 
-import dev.orderpipe.sequencer.site.ChildLearner;
-import dev.orderpipe.protocol.config.ClusterConfig;
-import dev.orderpipe.sequencer.site.EntryCopier;
-import java.util.function.IntFunction;
-import dev.orderpipe.protocol.transport.SlotChannel;
-import dev.orderpipe.sequencer.site.SplitAgent;
-
 import dev.orderpipe.consensus.LogListener;
 import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.control.health.ClusterMonitor;
@@ -32,25 +25,30 @@ import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.TradingDays;
-import dev.orderpipe.protocol.config.RefillConfig;
+import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.transport.LossProbes;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.NodeService;
 import dev.orderpipe.protocol.transport.Sender;
+import dev.orderpipe.protocol.transport.SlotChannel;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.sequencer.session.BatchingWarmUp;
 import dev.orderpipe.sequencer.session.ClientEndpoint;
 import dev.orderpipe.sequencer.session.SessionIntake;
 import dev.orderpipe.sequencer.site.AcceptedDataLoss;
+import dev.orderpipe.sequencer.site.ChildLearner;
+import dev.orderpipe.sequencer.site.EntryCopier;
 import dev.orderpipe.sequencer.site.Learner;
 import dev.orderpipe.sequencer.site.SiteAgent;
+import dev.orderpipe.sequencer.site.SplitAgent;
 import dev.orderpipe.sequencer.stream.BatchController;
 import dev.orderpipe.sequencer.stream.Emitter;
 import dev.orderpipe.sequencer.stream.FlowWindow;
 import dev.orderpipe.sequencer.stream.LogAppender;
 import dev.orderpipe.sequencer.stream.Stamper;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,7 +81,9 @@ public final class SequencerService implements NodeService, LogListener {
   private final MessageRouter router;
   private final SlotReplacer replacer;
   private final SiteAgent sites;
-private final SplitAgent splits; private final IntFunction<FeedClient> feedsByPartition; private final AcceptedDataLoss dataLoss;
+  private final SplitAgent splits;
+  private final IntFunction<FeedClient> feedsByPartition;
+  private final AcceptedDataLoss dataLoss;
   private @Nullable LogAppender leader;
 
   public SequencerService(
@@ -96,7 +96,8 @@ private final SplitAgent splits; private final IntFunction<FeedClient> feedsByPa
       AuditRecord auditRecord,
       LogMigration migration,
       Disk dataDisk,
-      IntFunction<FeedClient> feedsByPartition) { this.feedsByPartition = feedsByPartition;
+      IntFunction<FeedClient> feedsByPartition) {
+    this.feedsByPartition = feedsByPartition;
     this.settings = settings;
     this.environment = environment;
     this.transport = transport;
@@ -128,8 +129,9 @@ private final SplitAgent splits; private final IntFunction<FeedClient> feedsByPa
             metrics);
     router = new MessageRouter(clients, monitor, batching, link, commits);
     SlotChannel channel = transport.getSlotChannel();
-splits = new SplitAgent(self, config, channel, log, committed, monitor, auditRecord, environment);
-sites = new SiteAgent(self, channel, log, committed, monitor, splits, environment);
+    splits =
+        new SplitAgent(self, config, channel, log, committed, monitor, auditRecord, environment);
+    sites = new SiteAgent(self, channel, log, committed, monitor, splits, environment);
     announcer = new Announcer(self, transport, log, committed, monitor, auditRecord);
     heartbeat =
         new Heartbeat(
@@ -149,7 +151,8 @@ sites = new SiteAgent(self, channel, log, committed, monitor, splits, environmen
         new SlotReplacer(
             new ReplacementContext(
                 settings.partition().partition(),
-                self, config.refill(),
+                self,
+                config.refill(),
                 transport.getSlotChannel(),
                 environment.getRandom()),
             committed,
@@ -177,7 +180,9 @@ sites = new SiteAgent(self, channel, log, committed, monitor, splits, environmen
   @Override
   public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     // Before its fork, a child has the parent's sessions, which a client must not take for its own.
-if (sender.getNode() != null || !committed.getSites().isUnforkedChild()) { router.onMessage(sender, type, buffer, offset, length); }
+    if (sender.getNode() != null || !committed.getSites().isUnforkedChild()) {
+      router.onMessage(sender, type, buffer, offset, length);
+    }
   }
 
   @Override
@@ -237,7 +242,8 @@ if (sender.getNode() != null || !committed.getSites().isUnforkedChild()) { route
 
   @Override
   public void onEntry(long index, long view, long digest, Buffer payload, int offset, int length) {
-    boolean wasDeciding = committed.getSites().isDeciding(); boolean wasUnforked = committed.getSites().isUnforkedChild();
+    boolean wasDeciding = committed.getSites().isDeciding();
+    boolean wasUnforked = committed.getSites().isUnforkedChild();
     window.recordBatch(index, length);
     batching.recordCommit(index);
 
@@ -248,8 +254,11 @@ if (sender.getNode() != null || !committed.getSites().isUnforkedChild()) { route
       heartbeat.markBusy();
     }
     environment.recordSequence(committed.getLastSequence());
-    auditRecord.onEntry(index, getAuditDay()); splits.onEntry(payload, offset, length);
-    if (leader != null && (wasDeciding != committed.getSites().isDeciding() || wasUnforked != committed.getSites().isUnforkedChild())) {
+    auditRecord.onEntry(index, getAuditDay());
+    splits.onEntry(payload, offset, length);
+    if (leader != null
+        && (wasDeciding != committed.getSites().isDeciding()
+            || wasUnforked != committed.getSites().isUnforkedChild())) {
       // No kind of leader appends after such an entry, so the log has no uncommitted one.
       onLeadershipLost();
       startLeader();
@@ -277,7 +286,7 @@ if (sender.getNode() != null || !committed.getSites().isUnforkedChild()) { route
     Stamper stamper =
         new Stamper(log, committed, window, monitor.getClusterClock(), settings.maxPayloadBytes());
     if (!committed.getSites().isDeciding()) {
-leader = createLearner(stamper);
+      leader = createLearner(stamper);
       return;
     }
     SessionIntake intake = clients.startIntake(stamper, batching, settings.maxPayloadBytes());
@@ -299,16 +308,28 @@ leader = createLearner(stamper);
 
   private LogAppender createLearner(Stamper stamper) {
     boolean isChild = committed.getSites().isUnforkedChild();
-    int sourcePartition = isChild ? committed.getSplits().getPendingPlan().parent() : settings.partition().partition();
-    EntryCopier copier = new EntryCopier(environment, log, monitor, stamper, feedsByPartition.apply(sourcePartition), commits.getLastDigest(),
+    int sourcePartition =
+        isChild
+            ? committed.getSplits().getPendingPlan().parent()
+            : settings.partition().partition();
+    EntryCopier copier =
+        new EntryCopier(
+            environment,
+            log,
+            monitor,
+            stamper,
+            feedsByPartition.apply(sourcePartition),
+            commits.getLastDigest(),
             () -> {
               commits.raiseEpoch(monitor.getEpoch() + 1);
               heartbeat.requestTick();
             });
-    return isChild ? new ChildLearner(log, stamper, splits, copier) : new Learner(environment, log, monitor, stamper, sites, copier);
+    return isChild
+        ? new ChildLearner(log, stamper, splits, copier)
+        : new Learner(environment, log, monitor, stamper, sites, copier);
   }
 
-/** A migration and a close that its downtime has delayed still belong to the release's day. */
+  /** A migration and a close that its downtime has delayed still belong to the release's day. */
   private int getAuditDay() {
     return committed.lacksMigratedCheckpoint()
         ? migration.getDayNumber()
@@ -317,7 +338,9 @@ leader = createLearner(stamper);
 
   private void warnIfSettingsDiffer() {
     PartitionSettings logged = committed.getSettings();
-    if (logged != null && !committed.getSites().isUnforkedChild() && !logged.equals(settings.partition())) {
+    if (logged != null
+        && !committed.getSites().isUnforkedChild()
+        && !logged.equals(settings.partition())) {
       LOG.warn("The configured {} has no effect: the log holds {}", settings.partition(), logged);
     }
   }

@@ -1,8 +1,5 @@
 package dev.orderpipe.sequencer;
 
-import dev.orderpipe.protocol.config.ClusterConfig;
-import dev.orderpipe.protocol.config.PartitionConfig;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.consensus.LogSettings;
@@ -16,7 +13,8 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Key;
-import dev.orderpipe.protocol.config.RefillConfig;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.PartitionConfig;
 import dev.orderpipe.sequencer.stream.BatchController;
 import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedEndpoint;
@@ -121,17 +119,22 @@ final class TestCluster {
         new SequencerService(
             id,
             settings,
-            ClusterConfig.createDefault(1, 1, 1, List.of(new PartitionConfig(endpoint.transport().getSettings().nodeAddresses()))),
+            ClusterConfig.createDefault(
+                1,
+                1,
+                1,
+                List.of(new PartitionConfig(endpoint.transport().getSettings().nodeAddresses()))),
             endpoint.process(),
             endpoint.transport(),
             log,
             log::getDurableSnapshotIndex,
             LogMigration.NONE,
             data,
-            _ -> new FeedClient(
-                endpoint.process(),
-                endpoint.transport().getSettings(),
-                Key.generate(new SplittableRandom(1))));
+            _ ->
+                new FeedClient(
+                    endpoint.process(),
+                    endpoint.transport().getSettings(),
+                    Key.generate(new SplittableRandom(1))));
     log.setListener(service);
     endpoint.transport().getBulkTransport().listen(log);
     endpoint.startPolling(

@@ -1,6 +1,5 @@
 package dev.orderpipe.cli;
 
-import dev.orderpipe.cli.admin.SplitCommand;
 import dev.orderpipe.cli.admin.AcceptDataLossCommand;
 import dev.orderpipe.cli.admin.ActivateVersionCommand;
 import dev.orderpipe.cli.admin.DownCommand;
@@ -10,6 +9,7 @@ import dev.orderpipe.cli.admin.InitCommand;
 import dev.orderpipe.cli.admin.NodeCommand;
 import dev.orderpipe.cli.admin.ReplaceCommand;
 import dev.orderpipe.cli.admin.RestartCommand;
+import dev.orderpipe.cli.admin.SplitCommand;
 import dev.orderpipe.cli.admin.StatusCommand;
 import dev.orderpipe.cli.admin.SuperviseCommand;
 import dev.orderpipe.cli.admin.TrustDiskCommand;
@@ -97,7 +97,8 @@ public final class Main {
           InstrumentsCommand.class,
           MaxPriceAgeCommand.class,
           ControlsCommand.class,
-          ResizeCommand.class, SplitCommand.class,
+          ResizeCommand.class,
+          SplitCommand.class,
           AuditCommand.class,
           FollowCommand.class,
           BackupCommand.class,

@@ -91,15 +91,7 @@ public final class Node implements Agent {
         .register(SummaryMetrics.getProfileMetric(settings.profile().name()))
         .set(1);
     NodeService service =
-        new ServiceFactory(
-                node.id(),
-                settings,
-                
-                environment,
-                transport,
-                disks,
-                hooks,
-                identity)
+        new ServiceFactory(node.id(), settings, environment, transport, disks, hooks, identity)
             .createService();
     return new Node(
         transport,

@@ -11,7 +11,6 @@ import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.protocol.config.RefillConfig;
 import dev.orderpipe.protocol.transport.NodeService;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.recorder.Recorder;
@@ -32,7 +31,6 @@ import java.io.IOException;
 record ServiceFactory(
     NodeId self,
     NodeSettings settings,
-    
     Environment environment,
     Transport transport,
     NodeDisks disks,
@@ -51,14 +49,19 @@ record ServiceFactory(
     SequencerService sequencer =
         new SequencerService(
             self,
-            settings.sequencer(), identity.cluster(),
+            settings.sequencer(),
+            identity.cluster(),
             environment,
             transport,
             log,
             recorder,
             new SequencerMigration(settings.sequencer().endOfDay()),
             disks.data(),
-            partition -> new FeedClient(environment, identity.cluster().getTransportSettings(partition), deriveFeedKey()));
+            partition ->
+                new FeedClient(
+                    environment,
+                    identity.cluster().getTransportSettings(partition),
+                    deriveFeedKey()));
     log.requireWitnesses();
     log.setListener(hooks.decorateLogListener(sequencer));
     transport.getBulkTransport().listen(sequencer.getRestorePoints().createHandler(log));

@@ -14,6 +14,7 @@ enum NamedScenario {
   LOSSY_HANDOVER,
   SLOW_MACHINE,
   SLOW_SPARE,
+  SPLIT,
   SWITCHOVER,
   UPGRADE;
 
@@ -29,6 +30,9 @@ enum NamedScenario {
       case UPGRADE ->
           new UpgradeScenario(Draws.drawElement(random, List.of(UpgradeScenario.Fault.values())));
       case SWITCHOVER -> new SwitchoverScenario(/* hasFaults= */ random.nextInt(8) != 0);
+      case SPLIT ->
+          new SplitScenario(
+              /* hasFaults= */ random.nextInt(8) != 0, /* hasStandby= */ random.nextInt(3) == 0);
       case SLOW_SPARE -> new SlowSpareScenario();
       case LOSSY_HANDOVER -> new LossyHandoverScenario();
       case BROKEN_CHAINS -> new BrokenChainsScenario();

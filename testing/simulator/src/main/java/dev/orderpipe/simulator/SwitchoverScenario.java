@@ -1,18 +1,12 @@
 package dev.orderpipe.simulator;
 
 import dev.orderpipe.client.GatewaySettings;
-import dev.orderpipe.consensus.LogListener;
-import dev.orderpipe.node.NodeHooks;
 import dev.orderpipe.node.site.SiteOperation.Plan;
-import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.site.Admission;
 import dev.orderpipe.protocol.slot.SiteMessage.Status;
-import dev.orderpipe.replica.stage.ApplyObserver;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.check.CheckFailure;
-import dev.orderpipe.simulator.check.PartitionCheckers;
-import dev.orderpipe.simulator.check.ReplicaObserver;
 import dev.orderpipe.simulator.cluster.ClusterSpec;
 import dev.orderpipe.simulator.cluster.ProgressChecker;
 import dev.orderpipe.simulator.cluster.SimulatedCluster;
@@ -63,7 +57,7 @@ final class SwitchoverScenario implements Scenario {
     SiteOperator operator = new SiteOperator(simulation, cluster.getNodeKey());
     SiteFaults faults = new SiteFaults(simulation);
     SimulatedSite standby = startStandby(cluster);
-    List<Target> firstTargets = listTargets(cluster);
+    List<Target> firstTargets = Target.listTargets(cluster, 0);
     List<Target> secondTargets = Target.listTargets(standby);
     List<ClusterConfig> sites = List.of(cluster.getConfig(), standby.config());
     if (!hasFaults) {
@@ -104,7 +98,7 @@ final class SwitchoverScenario implements Scenario {
               template,
               cluster.getConfig(),
               SimulatedSite.createConfig(cluster.getConfig(), 1),
-              node -> createHooks(node, cluster.getCheckers().getFirst()));
+              node -> cluster.getCheckers().getFirst().createHooks(node, STANDBY_VIEW_OFFSET));
       site.startAll();
       return site;
     } catch (IOException e) {
@@ -124,35 +118,5 @@ final class SwitchoverScenario implements Scenario {
     } catch (CheckFailure e) {
       throw new CheckFailure(SwitchoverScenario.class, e.getMessage() + standby);
     }
-  }
-
-  private static List<Target> listTargets(SimulatedCluster cluster) {
-    return cluster.getNodes().stream()
-        .map(
-            node ->
-                new Target(
-                    node.getConfig().id(),
-                    node.getName(),
-                    node::getProcess,
-                    () -> cluster.findLeader(0).filter(node::equals).isPresent(),
-                    node::losePower,
-                    node::getDataDisk,
-                    node::startIfDown))
-        .toList();
-  }
-
-  private static NodeHooks createHooks(NodeId node, PartitionCheckers checkers) {
-    ReplicaObserver observer = new ReplicaObserver(node, checkers);
-    return new NodeHooks() {
-      @Override
-      public ApplyObserver getApplyObserver() {
-        return observer;
-      }
-
-      @Override
-      public LogListener decorateLogListener(LogListener listener) {
-        return checkers.getLogChecker().observeMember(node, STANDBY_VIEW_OFFSET, listener);
-      }
-    };
   }
 }

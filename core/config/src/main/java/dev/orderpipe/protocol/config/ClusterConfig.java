@@ -1,15 +1,13 @@
 package dev.orderpipe.protocol.config;
 
-import dev.orderpipe.protocol.site.Site;
-
-import dev.orderpipe.protocol.partition.SplitPlan;
-
 import static dev.orderpipe.protocol.Ranges.checkRange;
 
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.partition.PartitionMap;
 import dev.orderpipe.protocol.partition.Split;
+import dev.orderpipe.protocol.partition.SplitPlan;
+import dev.orderpipe.protocol.site.Site;
 import dev.orderpipe.protocol.slot.SlotTable;
 import dev.orderpipe.protocol.transport.TransportSettings;
 import java.net.InetAddress;
@@ -53,7 +51,8 @@ public record ClusterConfig(
   public static final int DEFAULT_GATEWAY_COUNT = 20;
   static final int MAX_PARTITION_COUNT = PartitionMap.MAX_PARTITION_COUNT;
 
-/** A committed split follows its plan in the log, so it has a higher one. */ private static final long PENDING_FORK_SEQUENCE = 0;
+  /** A committed split follows its plan in the log, so it has a higher one. */
+  private static final long PENDING_FORK_SEQUENCE = 0;
 
   public ClusterConfig {
     partitions = List.copyOf(partitions);
@@ -128,23 +127,38 @@ public record ClusterConfig(
    * Its boundary is provisional, so the result must not route requests.
    */
   public ClusterConfig withPendingChild(SplitPlan plan) {
-    Split split = new Split(plan.parent(), plan.child(), partitionMap.getRange(plan.parent()).lastHash(), PENDING_FORK_SEQUENCE);
-    return withSplit(split, createChildConfig(plan.findSite(getSiteId()))); }
+    Split split =
+        new Split(
+            plan.parent(),
+            plan.child(),
+            partitionMap.getRange(plan.parent()).lastHash(),
+            PENDING_FORK_SEQUENCE);
+    return withSplit(split, createChildConfig(plan.findSite(getSiteId())));
+  }
 
   /** Gives the hosts of {@code site} their names from this file. */
   public PartitionConfig createChildConfig(Site site) {
     List<InetAddress> named = getHosts().stream().map(Host::address).toList();
-    return new PartitionConfig(site.nodeAddresses().stream().map(address -> {
-      int index = named.indexOf(address.getAddress());
-      return index < 0 ? address : new InetSocketAddress(named.get(index), address.getPort());
-    }).toList());
+    return new PartitionConfig(
+        site.nodeAddresses().stream()
+            .map(
+                address -> {
+                  int index = named.indexOf(address.getAddress());
+                  return index < 0
+                      ? address
+                      : new InetSocketAddress(named.get(index), address.getPort());
+                })
+            .toList());
   }
 
   public boolean isPendingChild(int partition) {
-    return partitionMap.findOrigin(partition).filter(split -> split.forkSequence() == PENDING_FORK_SEQUENCE).isPresent();
+    return partitionMap
+        .findOrigin(partition)
+        .filter(split -> split.forkSequence() == PENDING_FORK_SEQUENCE)
+        .isPresent();
   }
 
-public PartitionMap getPartitionMap() {
+  public PartitionMap getPartitionMap() {
     return partitionMap;
   }
 
@@ -240,7 +254,8 @@ public PartitionMap getPartitionMap() {
   }
 
   public NodeConfig getNode(int partition, NodeId id) {
-    return new NodeConfig(getNodeName(partition, id),
+    return new NodeConfig(
+        getNodeName(partition, id),
         partition,
         id,
         partitions.get(partition).getAddress(id),
@@ -248,9 +263,13 @@ public PartitionMap getPartitionMap() {
   }
 
   /** A split renames no node. */
-  public String getNodeName(int partition, NodeId id) { return partition == 0 && partitionMap.getInitialCount() == 1 ? id.toString() : "p" + partition + "-" + id; }
+  public String getNodeName(int partition, NodeId id) {
+    return partition == 0 && partitionMap.getInitialCount() == 1
+        ? id.toString()
+        : "p" + partition + "-" + id;
+  }
 
-/** Returns all nodes, ordered by partition and node index. */
+  /** Returns all nodes, ordered by partition and node index. */
   public List<NodeConfig> getNodes() {
     return IntStream.range(0, partitions.size())
         .boxed()

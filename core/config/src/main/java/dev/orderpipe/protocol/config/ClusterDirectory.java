@@ -1,8 +1,5 @@
 package dev.orderpipe.protocol.config;
 
-import java.util.regex.Pattern;
-import java.nio.file.StandardCopyOption;
-
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -14,12 +11,15 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.regex.Pattern;
 
 /** The layout of a cluster directory. A client needs only its configuration and one key. */
 public record ClusterDirectory(Path path) {
-  private static final Pattern PARTITION_HEADER = Pattern.compile("(?m)^\\h*\\[\\[\\h*partition\\h*]]");
+  private static final Pattern PARTITION_HEADER =
+      Pattern.compile("(?m)^\\h*\\[\\[\\h*partition\\h*]]");
 
-public ClusterDirectory {
+  public ClusterDirectory {
     path = path.toAbsolutePath().normalize();
   }
 
@@ -63,7 +63,9 @@ public ClusterDirectory {
     for (int partition = storedCount; partition < config.getPartitionCount(); partition++) {
       extended.append(ConfigFormatter.formatPartition(config, partition));
     }
-    if (!ConfigParser.parseConfig(getConfigFile().toString(), extended.toString()).getPartitionMap().equals(config.getPartitionMap())) {
+    if (!ConfigParser.parseConfig(getConfigFile().toString(), extended.toString())
+        .getPartitionMap()
+        .equals(config.getPartitionMap())) {
       throw new ConfigException(getConfigFile() + " has other partitions than the cluster");
     }
     replaceConfigText(extended.toString());
@@ -73,14 +75,18 @@ public ClusterDirectory {
   /** Replaces the configuration file atomically, and keeps its permissions. */
   public void replaceConfigText(String text) throws IOException {
     Path temporary = path.resolve("cluster.toml.tmp");
-    Files.copy(getConfigFile(), temporary, StandardCopyOption.COPY_ATTRIBUTES, StandardCopyOption.REPLACE_EXISTING);
+    Files.copy(
+        getConfigFile(),
+        temporary,
+        StandardCopyOption.COPY_ATTRIBUTES,
+        StandardCopyOption.REPLACE_EXISTING);
     Files.writeString(temporary, text);
     Directories.syncPath(temporary);
     Files.move(temporary, getConfigFile(), StandardCopyOption.ATOMIC_MOVE);
     Directories.syncPath(path);
   }
 
-public Path getConfigFile() {
+  public Path getConfigFile() {
     return path.resolve("cluster.toml");
   }
 

@@ -1,12 +1,11 @@
 package dev.orderpipe.consensus.store;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
-
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
 import dev.orderpipe.protocol.Limits;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /** The operator's commands on the disks of a stopped member. Blocking. */
 public final class LogDisks {
@@ -19,9 +18,11 @@ public final class LogDisks {
   }
 
   /** Returns whether {@code dataDirectory} has had a log. It takes no lock. */
-  public static boolean hasVoteFile(Path dataDirectory) { return Files.exists(dataDirectory.resolve(VoteFile.FILE_NAME)); }
+  public static boolean hasVoteFile(Path dataDirectory) {
+    return Files.exists(dataDirectory.resolve(VoteFile.FILE_NAME));
+  }
 
-/**
+  /**
    * Creates an empty log. It writes no proof, because the disk may replace one that held
    * acknowledged entries: the first start of a cluster needs all three members.
    */

@@ -23,7 +23,7 @@ public final class ConfigurePolicy implements Policy {
   public @Nullable ControlRecord selectRecord(
       SequencerState state, ClusterHealth health, long nowNs) {
     // The child of a split has no empty log, unless an operator has formatted all its sequencers.
-if (state.getSettings() != null || settings.partition() >= settings.partitionCount()) {
+    if (state.getSettings() != null || settings.partition() >= settings.partitionCount()) {
       return null;
     }
     return settings.testCluster() && !state.isTestCluster()

@@ -426,6 +426,14 @@ public final class SequencerState {
     return sites;
   }
 
+  /** Returns the last sequence number that this log shares with a parent, or 0. */
+  public long getInheritedSequence() {
+    if (sites.isUnforkedChild()) {
+      return lastSequence;
+    }
+    return settings == null ? 0 : splits.findForkSequence(settings.partition());
+  }
+
   public SplitState getSplits() {
     return splits;
   }

@@ -71,6 +71,16 @@ public final class SplitState {
     return forks.stream().filter(fork -> fork.split().child() == child).findFirst();
   }
 
+  /** Returns 0 unless a split has created {@code partition}. It allocates nothing. */
+  long findForkSequence(int partition) {
+    for (int index = 0; index < forks.size(); index++) {
+      if (forks.get(index).split().child() == partition) {
+        return forks.get(index).split().forkSequence();
+      }
+    }
+    return 0;
+  }
+
   public AttemptState getAttemptState(long attempt) {
     if (forks.stream().anyMatch(fork -> fork.plan().attempt() == attempt)) {
       return AttemptState.COMMITTED;

@@ -49,18 +49,24 @@ public sealed interface SplitMessage extends SiteMessage {
       implements SplitMessage {}
 
   /**
-   * The leader of a child that has not forked, to its parent's sequencers at every site. Those * of its own site answer with a {@link ParentStatus}.
+   * The leader of a child that has not forked, to its parent's sequencers at every site. Those * of
+   * its own site answer with a {@link ParentStatus}.
    *
    * @param available whether all 12 nodes of the child are live
    * @param maxVersion the newest version that all 12 nodes respond with and support, or 0
    * @param appliedIndex the last entry that a majority of each stage has applied
    */
   record ChildStatus(
-      long siteId, long attempt, int child, boolean available, int maxVersion, long commitIndex, long appliedIndex) implements SplitMessage {}
+      long siteId,
+      long attempt,
+      int child,
+      boolean available,
+      int maxVersion,
+      long commitIndex,
+      long appliedIndex)
+      implements SplitMessage {}
 
-  /**
-   * {@code parentSite} has the current addresses, and its leader is in {@code slot}.
-   */
+  /** {@code parentSite} has the current addresses, and its leader is in {@code slot}. */
   record ParentStatus(Site parentSite, int slot, long lastSequence) implements SplitMessage {}
 
   /** What a {@link SplitCommand} requests. The position of a constant is its code. */

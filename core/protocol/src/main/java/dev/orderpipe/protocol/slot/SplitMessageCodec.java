@@ -55,7 +55,8 @@ final class SplitMessageCodec {
       case ChildStatus status -> {
         output.put(CHILD_STATUS).putLong(status.siteId()).putLong(status.attempt());
         output.putChar((char) status.child()).put(Flags.encode(status.available()));
-        output.put((byte) status.maxVersion()).putLong(status.commitIndex()); output.putLong(status.appliedIndex());
+        output.put((byte) status.maxVersion()).putLong(status.commitIndex());
+        output.putLong(status.appliedIndex());
       }
       case ParentStatus status -> {
         status.parentSite().writeTo(output.put(PARENT_STATUS));
@@ -99,7 +100,8 @@ final class SplitMessageCodec {
               input.getChar(),
               input.get() != 0,
               Byte.toUnsignedInt(input.get()),
-              input.getLong(), input.getLong());
+              input.getLong(),
+              input.getLong());
       case PARENT_STATUS ->
           new ParentStatus(
               Site.readFrom(input),

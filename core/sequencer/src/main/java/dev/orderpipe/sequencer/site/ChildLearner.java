@@ -1,18 +1,17 @@
 package dev.orderpipe.sequencer.site;
 
-import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.feed.format.DecidedEntry;
-import dev.orderpipe.protocol.Flags;
-import dev.orderpipe.sequencer.stream.LogAppender;
-import dev.orderpipe.protocol.slot.SplitMessage.ParentStatus;
-import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.control.state.SequencerState;
+import dev.orderpipe.feed.format.DecidedEntry;
+import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.SplitCommittedEncoder;
+import dev.orderpipe.protocol.slot.SplitMessage.ParentStatus;
+import dev.orderpipe.sequencer.stream.LogAppender;
 import dev.orderpipe.sequencer.stream.Stamper;
 import java.util.concurrent.TimeUnit;
-
-import dev.orderpipe.protocol.record.SplitCommittedEncoder;
 
 /**
  * The leader of a split's child before the fork. It copies the log of its own site's parent, and

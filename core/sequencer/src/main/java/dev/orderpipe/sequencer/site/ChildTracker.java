@@ -1,8 +1,8 @@
 package dev.orderpipe.sequencer.site;
 
 import dev.orderpipe.protocol.slot.SplitMessage.ChildStatus;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides from the statuses of one site's child whether a commit would delay its requests only

@@ -1,17 +1,17 @@
 package dev.orderpipe.sequencer.site;
 
-import java.util.concurrent.atomic.AtomicLong;
+import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.control.health.ClusterMonitor;
+import dev.orderpipe.control.policy.RewindPolicy;
+import dev.orderpipe.feed.exchange.FeedClient;
 import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.io.Environment;
-import dev.orderpipe.feed.exchange.FeedClient;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import dev.orderpipe.consensus.ReplicatedLog;
-import dev.orderpipe.control.policy.RewindPolicy;
 import dev.orderpipe.protocol.site.Site;
 import dev.orderpipe.sequencer.stream.Stamper;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Appends the entries of another log unchanged, so the local log is a prefix of that one, and the

@@ -10,7 +10,6 @@ import dev.orderpipe.io.Worker;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.site.Site;
-import dev.orderpipe.protocol.slot.SiteMessage.Status;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,9 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads another log's decided entries in order, from the feed of its sequencers. It fetches
- * several ranges of sequence numbers at once, because one connection can neither fill a long link
- * nor hide the retransmission of a lost packet. See journal/standby-link.md.
+ * Reads another log's decided entries in order, from the feed of its sequencers. It fetches several
+ * ranges of sequence numbers at once, because one connection can neither fill a long link nor hide
+ * the retransmission of a lost packet. See journal/standby-link.md.
  */
 final class EntryFetcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(EntryFetcher.class);

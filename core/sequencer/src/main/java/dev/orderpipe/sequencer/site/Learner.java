@@ -2,10 +2,8 @@ package dev.orderpipe.sequencer.site;
 
 import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.control.health.ClusterMonitor;
-import dev.orderpipe.control.policy.RewindPolicy;
 import dev.orderpipe.control.state.SiteRecord.TimelineStarted;
 import dev.orderpipe.control.state.SiteState;
-import dev.orderpipe.feed.exchange.FeedClient;
 import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.site.Admission;
@@ -18,14 +16,13 @@ import dev.orderpipe.protocol.slot.SiteMessage.Status;
 import dev.orderpipe.sequencer.stream.LogAppender;
 import dev.orderpipe.sequencer.stream.Stamper;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The leader of a site that does not decide. It copies the other site's entries. Its only
- * entry of its own is the {@link TimelineStarted} that makes this site the primary.
+ * The leader of a site that does not decide. It copies the other site's entries. Its only entry of
+ * its own is the {@link TimelineStarted} that makes this site the primary.
  */
 public final class Learner implements LogAppender {
   private static final Logger LOG = LoggerFactory.getLogger(Learner.class);
@@ -60,12 +57,13 @@ public final class Learner implements LogAppender {
       ClusterMonitor monitor,
       Stamper stamper,
       SiteAgent agent,
-EntryCopier copier) {
+      EntryCopier copier) {
     this.log = log;
     this.monitor = monitor;
     this.stamper = stamper;
     this.agent = agent;
-this.copier = copier; random = environment.getRandom();
+    this.copier = copier;
+    random = environment.getRandom();
     waits = new WaitMeter(environment.getMetrics(), environment.getClock().getMonotonicNs());
     startNs = monitor.getObservedNs();
   }
@@ -73,7 +71,7 @@ this.copier = copier; random = environment.getRandom();
   @Override
   public void reviewCluster() {
     long nowNs = monitor.getObservedNs();
-copier.reviewCluster();
+    copier.reviewCluster();
     Command command = agent.pollCommand(getSites().getMap());
     isPromotionDue |=
         command != null && command.action() == Action.PROMOTE && permitsPromotion(nowNs);
@@ -173,8 +171,12 @@ copier.reviewCluster();
   }
 
   private boolean copyNextEntry() {
-DecidedEntry entry = isFollowing() ? copier.peekAdmittedEntry() : null;
-if (entry != null) { copier.copyEntry(entry); } return entry != null; }
+    DecidedEntry entry = isFollowing() ? copier.peekAdmittedEntry() : null;
+    if (entry != null) {
+      copier.copyEntry(entry);
+    }
+    return entry != null;
+  }
 
   private boolean isFollowing() {
     return !copier.hasOtherHistory()
@@ -196,6 +198,6 @@ if (entry != null) { copier.copyEntry(entry); } return entry != null; }
 
   @Override
   public void close() {
-copier.close();
+    copier.close();
   }
 }

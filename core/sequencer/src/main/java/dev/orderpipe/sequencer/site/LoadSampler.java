@@ -1,10 +1,10 @@
 package dev.orderpipe.sequencer.site;
 
-import java.util.Arrays;
-import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.partition.HashRange;
+import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.RequestReader;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /** A uniform sample of the account hashes of requests, from which a split takes its boundary. */

@@ -39,7 +39,8 @@ public final class SiteAgent implements SlotChannel.SiteListener {
   private final SlotChannel channel;
   private final ReplicatedLog log;
   private final SequencerState committed;
-  private final ClusterMonitor monitor; private final SplitAgent splits;
+  private final ClusterMonitor monitor;
+  private final SplitAgent splits;
   private final Clock clock;
   private final Metrics metrics;
   private final AtomicLong lagMillis;
@@ -62,7 +63,10 @@ public final class SiteAgent implements SlotChannel.SiteListener {
       SlotChannel channel,
       ReplicatedLog log,
       SequencerState committed,
-      ClusterMonitor monitor, SplitAgent splits, Environment environment) { this.splits = splits;
+      ClusterMonitor monitor,
+      SplitAgent splits,
+      Environment environment) {
+    this.splits = splits;
     this.self = self;
     this.channel = channel;
     this.log = log;
@@ -80,7 +84,7 @@ public final class SiteAgent implements SlotChannel.SiteListener {
 
   /** Is called at each heartbeat. */
   public void runTick(boolean caughtUp, long nowNs) {
-    isCaughtUp = caughtUp; 
+    isCaughtUp = caughtUp;
     adoptMap(getCommittedMap());
     if (!getOtherSite().exists()) {
       lagMillis.set(0);
@@ -106,16 +110,25 @@ public final class SiteAgent implements SlotChannel.SiteListener {
     return maxLagMillis > 0 && lagMillis.get() > maxLagMillis && committed.getSites().isDeciding();
   }
 
-  /** Returns the newest version that a standby and a pending child support; 0 while one is silent. */
-  public int getStandbyMaxVersion() { if (!getOtherSite().exists()) { return splits.getChildMaxVersion(); }
+  /**
+   * Returns the newest version that a standby and a pending child support; 0 while one is silent.
+   */
+  public int getStandbyMaxVersion() {
+    if (!getOtherSite().exists()) {
+      return splits.getChildMaxVersion();
+    }
     Status status = findRecentStatus();
     return status == null ? 0 : Math.min(status.maxVersion(), splits.getChildMaxVersion());
   }
 
   @Override
   public void onSiteMessage(SiteMessage message, int principal, InetSocketAddress source) {
-    if (committed.getSites().isUnforkedChild() && !(message instanceof SplitMessage)) { return; }
-    long nowNs = clock.getMonotonicNs(); adoptMap(getCommittedMap()); switch (message) {
+    if (committed.getSites().isUnforkedChild() && !(message instanceof SplitMessage)) {
+      return;
+    }
+    long nowNs = clock.getMonotonicNs();
+    adoptMap(getCommittedMap());
+    switch (message) {
       case MapRequest _ ->
           channel.sendMessage(new MapUpdate(newestMap, getStandbySequence()), principal, source);
       case MapUpdate(SiteMap map, _) -> adoptMap(map);
@@ -146,8 +159,10 @@ public final class SiteAgent implements SlotChannel.SiteListener {
     }
   }
 
-  private void adoptMap(SiteMap map) { if (committed.getSites().isUnforkedChild()) { return; // The map has the parent's nodes.
- }
+  private void adoptMap(SiteMap map) {
+    if (committed.getSites().isUnforkedChild()) {
+      return; // The map has the parent's nodes.
+    }
     if (map.isNewerThan(newestMap)) {
       boolean keepsSites =
           map.primary().id() == newestMap.primary().id()
@@ -239,13 +254,17 @@ public final class SiteAgent implements SlotChannel.SiteListener {
     return committed.getSites().getMap();
   }
 
-  SplitAgent getSplits() { return splits; }
+  SplitAgent getSplits() {
+    return splits;
+  }
 
-long getSiteId() {
+  long getSiteId() {
     return channel.getSiteId();
   }
 
-  Site getLocalSite() { return splits.getLocalSite(); }
+  Site getLocalSite() {
+    return splits.getLocalSite();
+  }
 
   Site getOtherSite() {
     return newestMap.getOtherSite(getSiteId());
@@ -283,7 +302,8 @@ long getSiteId() {
   }
 
   /** A command must not wait for a later view, because its operator may have given up by then. */
-  public void discardCommand() { splits.discardCommand();
+  public void discardCommand() {
+    splits.discardCommand();
     command = null;
   }
 }

@@ -18,12 +18,16 @@ import dev.orderpipe.protocol.slot.SiteMessage.Status;
 import dev.orderpipe.protocol.slot.SlotTable;
 import org.jspecify.annotations.Nullable;
 
-/** Logs the primary's changes of the {@link SiteMap}, and its splits. It precedes all other policies. */
+/**
+ * Logs the primary's changes of the {@link SiteMap}, and its splits. It precedes all other
+ * policies.
+ */
 public final class SitePolicy implements Policy {
   /** The lag adds to the delay of the requests that arrive during a switchover. */
   public static final long MAX_SWITCHOVER_LAG_MILLIS = 500;
 
-  private final SiteAgent agent; private final SplitPolicy splits;
+  private final SiteAgent agent;
+  private final SplitPolicy splits;
   private SlotTable registeredTable = SlotTable.INITIAL;
   private long stableIndex;
 
@@ -31,7 +35,8 @@ public final class SitePolicy implements Policy {
   private long stableSequence;
 
   public SitePolicy(SiteAgent agent) {
-    this.agent = agent; splits = new SplitPolicy(agent.getSplits());
+    this.agent = agent;
+    splits = new SplitPolicy(agent.getSplits());
   }
 
   @Override
@@ -57,21 +62,28 @@ public final class SitePolicy implements Policy {
       stableSequence = state.getLastSequence();
     }
     Command command = agent.pollCommand(map);
-    SiteRecord record = command == null || !state.acceptsSessions() ? null : executeCommand(command, state);
-return record == null ? splits.selectRecord(state, health, nowNs) : record;
+    SiteRecord record =
+        command == null || !state.acceptsSessions() ? null : executeCommand(command, state);
+    return record == null ? splits.selectRecord(state, health, nowNs) : record;
   }
 
-  private @Nullable SiteRecord executeCommand(Command command, SequencerState state) { SiteMap map = state.getSites().getMap();
+  private @Nullable SiteRecord executeCommand(Command command, SequencerState state) {
+    SiteMap map = state.getSites().getMap();
     return switch (command.action()) {
       // The pending child would have no nodes at the new site.
-case ADD_STANDBY -> state.getSplits().getPendingPlan().exists() ? null : selectRegistration(command.standby(), map);
+      case ADD_STANDBY ->
+          state.getSplits().getPendingPlan().exists()
+              ? null
+              : selectRegistration(command.standby(), map);
       case REMOVE_STANDBY -> map.standby().exists() ? new StandbyRemoved() : null;
       case LIMIT_LAG ->
           map.standby().exists() && command.maxLagMillis() >= 0
               ? new StandbyLagLimit(command.maxLagMillis())
               : null;
       case SEAL ->
-          isStandbyReady(map, state.getLastSequence()) ? new SiteSealed(SiteMap.SEALED_FOR_STANDBY) : null;
+          isStandbyReady(map, state.getLastSequence())
+              ? new SiteSealed(SiteMap.SEALED_FOR_STANDBY)
+              : null;
       case ADMIT_OPERATORS ->
           map.admission().blocksOperators()
               ? new AdmissionChanged(map.admission().admitOperators())

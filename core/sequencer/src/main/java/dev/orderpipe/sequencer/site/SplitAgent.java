@@ -1,41 +1,40 @@
 package dev.orderpipe.sequencer.site;
 
-import dev.orderpipe.control.health.NodeCondition;
-
-import dev.orderpipe.sequencer.AuditRecord;
-import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.partition.ChildSite;
-import dev.orderpipe.protocol.slot.SplitMessage.ChildStatus;
-import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.control.health.ClusterMonitor;
+import dev.orderpipe.control.health.NodeCondition;
+import dev.orderpipe.control.state.SequencerState;
+import dev.orderpipe.control.state.SplitState;
 import dev.orderpipe.io.Environment;
-import java.util.HashMap;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.partition.ChildSite;
 import dev.orderpipe.protocol.partition.HashRange;
+import dev.orderpipe.protocol.partition.Split;
+import dev.orderpipe.protocol.partition.SplitPlan;
+import dev.orderpipe.protocol.site.Site;
+import dev.orderpipe.protocol.site.SiteMap;
+import dev.orderpipe.protocol.slot.SplitMessage;
+import dev.orderpipe.protocol.slot.SplitMessage.ChildStatus;
+import dev.orderpipe.protocol.slot.SplitMessage.ParentStatus;
+import dev.orderpipe.protocol.slot.SplitMessage.SplitAction;
+import dev.orderpipe.protocol.slot.SplitMessage.SplitCommand;
+import dev.orderpipe.protocol.slot.SplitMessage.SplitRequest;
+import dev.orderpipe.protocol.slot.SplitMessage.SplitStatus;
+import dev.orderpipe.protocol.slot.SplitMessage.SplitUpdate;
+import dev.orderpipe.protocol.transport.SlotChannel;
+import dev.orderpipe.sequencer.AuditRecord;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.orderpipe.protocol.NodeId;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import dev.orderpipe.protocol.slot.SplitMessage.ParentStatus;
-import dev.orderpipe.consensus.ReplicatedLog;
-import dev.orderpipe.protocol.Role;
-import dev.orderpipe.control.state.SequencerState;
-import dev.orderpipe.protocol.site.Site;
-import dev.orderpipe.protocol.site.SiteMap;
-import dev.orderpipe.protocol.transport.SlotChannel;
-import dev.orderpipe.protocol.partition.Split;
-import dev.orderpipe.protocol.slot.SplitMessage.SplitAction;
-import dev.orderpipe.protocol.slot.SplitMessage.SplitCommand;
-import dev.orderpipe.protocol.slot.SplitMessage;
-import dev.orderpipe.protocol.partition.SplitPlan;
-import dev.orderpipe.protocol.slot.SplitMessage.SplitRequest;
-import dev.orderpipe.control.state.SplitState;
-import dev.orderpipe.protocol.slot.SplitMessage.SplitStatus;
-import dev.orderpipe.protocol.slot.SplitMessage.SplitUpdate;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One sequencer's contact with its parent, with its pending child, and with the clients that ask
@@ -89,9 +88,13 @@ public final class SplitAgent {
     }
   }
 
-  void onMessage(SplitMessage message, int principal, InetSocketAddress source, boolean isCaughtUp) {
+  void onMessage(
+      SplitMessage message, int principal, InetSocketAddress source, boolean isCaughtUp) {
     if (committed.getSites().isUnforkedChild()) {
-      if (message instanceof ParentStatus status && (parentStatus == null || status.lastSequence() >= parentStatus.lastSequence())) { parentStatus = status; }
+      if (message instanceof ParentStatus status
+          && (parentStatus == null || status.lastSequence() >= parentStatus.lastSequence())) {
+        parentStatus = status;
+      }
       return;
     }
     switch (message) {
@@ -114,9 +117,16 @@ public final class SplitAgent {
             : Optional.empty();
     long siteId = channel.getSiteId();
     return configured
-        .map(split -> new SplitUpdate(split, new Site(siteId, config.partitions().get(child).nodeAddresses())))
-        .or(() -> committed.getSplits().findFork(child)
-            .map(fork -> new SplitUpdate(fork.split(), fork.plan().findSite(siteId))))
+        .map(
+            split ->
+                new SplitUpdate(
+                    split, new Site(siteId, config.partitions().get(child).nodeAddresses())))
+        .or(
+            () ->
+                committed
+                    .getSplits()
+                    .findFork(child)
+                    .map(fork -> new SplitUpdate(fork.split(), fork.plan().findSite(siteId))))
         .filter(update -> update.childSite().exists());
   }
 
@@ -130,8 +140,12 @@ public final class SplitAgent {
     if (status.siteId() == channel.getSiteId()) {
       auditRecord.recordLiveReader(nowNs);
       // Followers answer too, because the child may not know the leader's address.
-      int leaderSlot = log.getLeaderSlot() == ReplicatedLog.NO_LEADER ? self.slot() : log.getLeaderSlot();
-      channel.sendToPartition(status.child(), new ParentStatus(getLocalSite(), leaderSlot, committed.getLastSequence()), source);
+      int leaderSlot =
+          log.getLeaderSlot() == ReplicatedLog.NO_LEADER ? self.slot() : log.getLeaderSlot();
+      channel.sendToPartition(
+          status.child(),
+          new ParentStatus(getLocalSite(), leaderSlot, committed.getLastSequence()),
+          source);
     }
   }
 
@@ -142,7 +156,8 @@ public final class SplitAgent {
       trackers.clear();
       for (ChildSite site : plan.sites()) {
         boolean isLocal = site.siteId() == channel.getSiteId();
-        trackers.put(site.siteId(), new ChildTracker(isLocal ? LOCAL_LAG_LIMIT_NS : REMOTE_LAG_LIMIT_NS));
+        trackers.put(
+            site.siteId(), new ChildTracker(isLocal ? LOCAL_LAG_LIMIT_NS : REMOTE_LAG_LIMIT_NS));
       }
       sampler =
           plan.exists() && !committed.getSites().isUnforkedChild()
@@ -175,7 +190,9 @@ public final class SplitAgent {
         config.refill().supervisorPort());
   }
 
-  /** Sends to the parent's sequencers at this site, and with {@code toAllSites} at the other one. */
+  /**
+   * Sends to the parent's sequencers at this site, and with {@code toAllSites} at the other one.
+   */
   void sendChildStatus(boolean toAllSites) {
     SplitPlan plan = committed.getSplits().getPendingPlan();
     ChildStatus status =
@@ -196,7 +213,8 @@ public final class SplitAgent {
               ? config.partitions().get(plan.parent()).getAddress(sequencer)
               : parentStatus.parentSite().getSequencerAddress(sequencer.slot()));
       if (toAllSites && otherSite.exists()) {
-        channel.sendToPartition(plan.parent(), status, otherSite.getSequencerAddress(sequencer.slot()));
+        channel.sendToPartition(
+            plan.parent(), status, otherSite.getSequencerAddress(sequencer.slot()));
       }
     }
   }
@@ -216,8 +234,8 @@ public final class SplitAgent {
   }
 
   /**
-   * Returns the boundary once the child of the committed {@code plan} is ready at all sites, and the
-   * local one has committed {@code minIndex}.
+   * Returns the boundary once the child of the committed {@code plan} is ready at all sites, and
+   * the local one has committed {@code minIndex}.
    */
   OptionalLong selectBoundaryIfReady(SplitPlan plan, HashRange range, long minIndex) {
     long nowNs = environment.getClock().getMonotonicNs();
@@ -247,9 +265,11 @@ public final class SplitAgent {
   }
 
   /** Returns the local site with the current addresses of its slots. */
-  Site getLocalSite() { return new Site(channel.getSiteId(), NodeId.ALL.stream().map(channel::getAddress).toList()); }
+  Site getLocalSite() {
+    return new Site(channel.getSiteId(), NodeId.ALL.stream().map(channel::getAddress).toList());
+  }
 
-long getLastIndex() {
+  long getLastIndex() {
     return log.getLastIndex();
   }
 
@@ -260,5 +280,7 @@ long getLastIndex() {
     return polled != null && polled.expectedVersion() == version ? polled : null;
   }
 
-void discardCommand() { command = null; }
+  void discardCommand() {
+    command = null;
+  }
 }

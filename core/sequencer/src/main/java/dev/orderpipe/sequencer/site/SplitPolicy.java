@@ -1,29 +1,30 @@
 package dev.orderpipe.sequencer.site;
 
-import dev.orderpipe.protocol.slot.SplitMessage.AttemptState;
 import dev.orderpipe.control.health.ClusterHealth;
-import dev.orderpipe.control.state.ControlRecord;
-import dev.orderpipe.protocol.partition.HashRange;
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
-import dev.orderpipe.protocol.partition.PartitionMap;
-import dev.orderpipe.control.state.PartitionSettings;
 import dev.orderpipe.control.policy.Policy;
+import dev.orderpipe.control.state.ControlRecord;
+import dev.orderpipe.control.state.PartitionSettings;
 import dev.orderpipe.control.state.SequencerState;
-import dev.orderpipe.control.state.SplitRecord.SplitCancelled;
-import dev.orderpipe.protocol.slot.SplitMessage.SplitCommand;
-import dev.orderpipe.protocol.partition.SplitCommit;
-import dev.orderpipe.control.state.SplitRecord.SplitCommitted;
-import dev.orderpipe.protocol.partition.SplitPlan;
-import dev.orderpipe.control.state.SplitRecord.SplitPrepared;
 import dev.orderpipe.control.state.SplitRecord;
+import dev.orderpipe.control.state.SplitRecord.SplitCancelled;
+import dev.orderpipe.control.state.SplitRecord.SplitCommitted;
+import dev.orderpipe.control.state.SplitRecord.SplitPrepared;
 import dev.orderpipe.control.state.SplitRecord.SplitReserved;
 import dev.orderpipe.control.state.SplitState;
+import dev.orderpipe.protocol.partition.HashRange;
+import dev.orderpipe.protocol.partition.PartitionMap;
+import dev.orderpipe.protocol.partition.SplitCommit;
+import dev.orderpipe.protocol.partition.SplitPlan;
+import dev.orderpipe.protocol.slot.SplitMessage.AttemptState;
+import dev.orderpipe.protocol.slot.SplitMessage.SplitCommand;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Logs the steps of a split. Its commit needs no command. */
 final class SplitPolicy implements Policy {
   private final SplitAgent agent;
-  private long checkpointedAttempt; private long stableIndex = -1;
+  private long checkpointedAttempt;
+  private long stableIndex = -1;
 
   /** Follows the last {@code CheckpointStable}, at which a child can wait for its snapshots. */
   private long stableEntryIndex;
@@ -33,7 +34,8 @@ final class SplitPolicy implements Policy {
   }
 
   @Override
-  public @Nullable ControlRecord selectRecord(SequencerState state, ClusterHealth health, long nowNs) {
+  public @Nullable ControlRecord selectRecord(
+      SequencerState state, ClusterHealth health, long nowNs) {
     if (state.getStableCheckpoint().index() != stableIndex) {
       stableIndex = state.getStableCheckpoint().index();
       stableEntryIndex = agent.getLastIndex();
@@ -59,7 +61,9 @@ final class SplitPolicy implements Policy {
     int mapVersion = plan.child() + 1 - settings.partitionCount();
     return boundaryHash.isEmpty()
         ? null
-        : new SplitCommitted(new SplitCommit(plan, mapVersion, range, boundaryHash.getAsLong(), /* isChild= */ false));
+        : new SplitCommitted(
+            new SplitCommit(
+                plan, mapVersion, range, boundaryHash.getAsLong(), /* isChild= */ false));
   }
 
   private @Nullable SplitRecord executeCommand(
@@ -73,7 +77,9 @@ final class SplitPolicy implements Policy {
               ? new SplitReserved(plan)
               : null;
       case PREPARE ->
-          attempt == AttemptState.UNKNOWN && canPrepare(plan, state, settings) ? new SplitPrepared(plan) : null;
+          attempt == AttemptState.UNKNOWN && canPrepare(plan, state, settings)
+              ? new SplitPrepared(plan)
+              : null;
       case CANCEL ->
           attempt == AttemptState.UNKNOWN || attempt == AttemptState.PENDING
               ? new SplitCancelled(plan.attempt())

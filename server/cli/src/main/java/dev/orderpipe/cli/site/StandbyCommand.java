@@ -87,6 +87,12 @@ public final class StandbyCommand implements Callable<Integer> {
   private int selectBasePort(ClusterConfig original) {
     return placement.hasHosts()
         ? HostPlacementOptions.DEFAULT_BASE_PORT
-        : Math.max(original.refill().supervisorPort() + original.getNodes().size(), original.getNodes().stream().mapToInt(node -> node.address().getPort()).max().orElseThrow()) + 1;
+        : Math.max(
+                original.refill().supervisorPort() + original.getNodes().size(),
+                original.getNodes().stream()
+                    .mapToInt(node -> node.address().getPort())
+                    .max()
+                    .orElseThrow())
+            + 1;
   }
 }

@@ -62,7 +62,10 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
   private final SlotCiphers ciphers = new SlotCiphers(this::getKey);
   private final DatagramSocket socket;
   private final DiskSpaceMonitor diskSpace;
-  private final Disk disk; private final Worker worker; private ClusterConfig splitConfig; private ClusterConfig config;
+  private final Disk disk;
+  private final Worker worker;
+  private ClusterConfig splitConfig;
+  private ClusterConfig config;
   private List<NodeConfig> nodes;
   private @Nullable ProcessorLoad load;
   private int coreCount;
@@ -126,11 +129,15 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
   /** Takes the partitions of {@code current}, which has the newest splits. It may block. */
   @SuppressWarnings("ReferenceEquality") // Comparing all addresses at each poll would be slow.
   public void adoptSplits(ClusterConfig current) {
-    if (current == splitConfig) { return; }
+    if (current == splitConfig) {
+      return;
+    }
     ClusterConfig previous = config;
     splitConfig = current;
     config = current;
-    for (int partition = 0; partition < Math.min(previous.getPartitionCount(), current.getPartitionCount()); partition++) {
+    for (int partition = 0;
+        partition < Math.min(previous.getPartitionCount(), current.getPartitionCount());
+        partition++) {
       config = config.withSlotTable(partition, previous.getSlotTable(partition));
     }
     nodes = config.getNodesOn(host);
@@ -138,14 +145,16 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
   }
 
   private void addTableWriters() {
-    for (int partition = writersByPartition.size(); partition < config.getPartitionCount(); partition++) {
+    for (int partition = writersByPartition.size();
+        partition < config.getPartitionCount();
+        partition++) {
       SlotTableFile file = new SlotTableFile(config.getSiteId(), partition);
       adoptTable(partition, file.readTable(disk).orElse(SlotTable.INITIAL));
       writersByPartition.add(new SlotTableWriter(file, disk, worker, clock));
     }
   }
 
-/** Takes a table that is durable on this machine, such as the last one of a fenced node. */
+  /** Takes a table that is durable on this machine, such as the last one of a fenced node. */
   public void adoptTable(int partition, SlotTable table) {
     if (table.isNewerThan(config.getSlotTable(partition))) {
       int previousNodeCount = nodes.size();

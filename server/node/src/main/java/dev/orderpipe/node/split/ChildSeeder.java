@@ -1,33 +1,34 @@
 package dev.orderpipe.node.split;
 
-import dev.orderpipe.replica.snapshot.CheckpointId;
+import dev.orderpipe.consensus.store.LogDisks;
+import dev.orderpipe.consensus.store.Snapshot;
+import dev.orderpipe.control.state.RestorePoint;
+import dev.orderpipe.control.state.StableCheckpoint;
 import dev.orderpipe.io.Clock;
-import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.Environment;
-import java.io.IOException;
-import java.util.function.IntConsumer;
-import dev.orderpipe.protocol.auth.Key;
-import dev.orderpipe.consensus.store.LogDisks;
 import dev.orderpipe.protocol.NodeId;
-import java.util.Optional;
-import dev.orderpipe.control.state.RestorePoint;
-import dev.orderpipe.sequencer.RestorePointServer;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.transport.SlotChannel;
+import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.partition.SplitPlan;
 import dev.orderpipe.protocol.slot.SlotTable;
 import dev.orderpipe.protocol.slot.SlotTableFile;
-import dev.orderpipe.consensus.store.Snapshot;
+import dev.orderpipe.protocol.transport.SlotChannel;
+import dev.orderpipe.protocol.transport.Transport;
+import dev.orderpipe.replica.snapshot.CheckpointId;
 import dev.orderpipe.replica.snapshot.SnapshotCopies;
 import dev.orderpipe.replica.snapshot.SnapshotStore;
-import dev.orderpipe.protocol.partition.SplitPlan;
-import dev.orderpipe.control.state.StableCheckpoint;
-import dev.orderpipe.protocol.transport.Transport;
+import dev.orderpipe.sequencer.RestorePointServer;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.function.IntConsumer;
 
 /**
  * Gives the four nodes of one slot of a pending child their first checkpoint. All sequencers must
  * start from the same one, so only slot 0 copies it from the parent, and the others copy it from
- * slot 0's running nodes. The group cannot start without them, so it keeps that checkpoint. Blocking.
+ * slot 0's running nodes. The group cannot start without them, so it keeps that checkpoint.
+ * Blocking.
  */
 public final class ChildSeeder {
   /** Opens the data disk of the slot's node with a role. Repeated calls return the same disk. */
@@ -39,11 +40,14 @@ public final class ChildSeeder {
   private final int slot;
   private final Transport parent;
   private final Transport child;
-  private final Clock clock; private int attemptCount;
+  private final Clock clock;
+  private int attemptCount;
 
   /** Opens two sockets, which close with {@code environment}. */
-  public ChildSeeder(Environment environment, SplitLayout layout, int slot, Key nodeKey) throws IOException {
-    this.slot = slot; clock = environment.getClock();
+  public ChildSeeder(Environment environment, SplitLayout layout, int slot, Key nodeKey)
+      throws IOException {
+    this.slot = slot;
+    clock = environment.getClock();
     plan = layout.pending();
     parent = openTransport(environment, layout.getNodeConfig(), plan.parent(), nodeKey);
     child = openTransport(environment, layout.getNodeConfig(), plan.child(), nodeKey);
@@ -58,11 +62,17 @@ public final class ChildSeeder {
   public void seedNodes(Disks disks, IntConsumer chunkListener) throws IOException {
     updateParentTable();
     for (int peer = 0; peer < NodeId.GROUP_SIZE; peer++) {
-      if (peer != slot && trySeedFromPeer(peer, disks)) { return; }
+      if (peer != slot && trySeedFromPeer(peer, disks)) {
+        return;
+      }
     }
-    if (slot != 0) { throw new IOException("sequencer-1 of partition " + plan.child() + " does not run yet"); }
+    if (slot != 0) {
+      throw new IOException("sequencer-1 of partition " + plan.child() + " does not run yet");
+    }
     int donor = attemptCount++ % NodeId.GROUP_SIZE;
-    RestorePoint point = RestorePointServer.fetchAnswer(parent.getBulkTransport(), NodeId.of(Role.SEQUENCER, donor)).point();
+    RestorePoint point =
+        RestorePointServer.fetchAnswer(parent.getBulkTransport(), NodeId.of(Role.SEQUENCER, donor))
+            .point();
     if (point == null) {
       throw new IOException("partition " + plan.parent() + " has no stable checkpoint");
     }
@@ -72,11 +82,14 @@ public final class ChildSeeder {
   private boolean trySeedFromPeer(int peer, Disks disks) throws IOException {
     Optional<RestorePoint> seed;
     try {
-      seed = RestorePointServer.fetchSeed(child.getBulkTransport(), NodeId.of(Role.SEQUENCER, peer));
+      seed =
+          RestorePointServer.fetchSeed(child.getBulkTransport(), NodeId.of(Role.SEQUENCER, peer));
     } catch (IOException _) {
       return false;
     }
-    if (seed.isPresent()) { copyCheckpoint(seed.get(), child, peer, disks, _ -> {}); }
+    if (seed.isPresent()) {
+      copyCheckpoint(seed.get(), child, peer, disks, _ -> {});
+    }
     return true;
   }
 
@@ -87,8 +100,9 @@ public final class ChildSeeder {
     parent.flush();
   }
 
-private void copyCheckpoint(
-      RestorePoint point, Transport source, int donor, Disks disks, IntConsumer chunkListener) throws IOException {
+  private void copyCheckpoint(
+      RestorePoint point, Transport source, int donor, Disks disks, IntConsumer chunkListener)
+      throws IOException {
     if (!point.getSplits().getPendingPlan().equals(plan)) {
       throw new IOException("the stable checkpoint does not follow the split's plan");
     }
@@ -99,7 +113,11 @@ private void copyCheckpoint(
       SnapshotCopies.fetchSnapshot(
           source.getBulkTransport(),
           NodeId.of(role, donor),
-          CheckpointId.ofStage(Role.STAGES.indexOf(role), stable.index(), stable.logDigest(), stage -> digests[stage]),
+          CheckpointId.ofStage(
+              Role.STAGES.indexOf(role),
+              stable.index(),
+              stable.logDigest(),
+              stage -> digests[stage]),
           store,
           chunkListener);
       SnapshotCopies.deleteSnapshotsBefore(store, stable.index());
@@ -107,14 +125,17 @@ private void copyCheckpoint(
     updateParentTable();
     SlotChannel channel = parent.getSlotChannel();
     if (channel.getTable().isNewerThan(SlotTable.INITIAL)) {
-      new SlotTableFile(channel.getSiteId(), plan.parent()).writeTable(disks.openDisk(Role.SEQUENCER), channel.getTable());
+      new SlotTableFile(channel.getSiteId(), plan.parent())
+          .writeTable(disks.openDisk(Role.SEQUENCER), channel.getTable());
     }
     LogDisks.formatAfter(
-        disks.openDisk(Role.SEQUENCER), new Snapshot(stable.index(), stable.logDigest(), point.encodeChildState()));
+        disks.openDisk(Role.SEQUENCER),
+        new Snapshot(stable.index(), stable.logDigest(), point.encodeChildState()));
   }
 
   /** Bulk exchanges keep no state per sender, so the transport may claim any node's identity. */
-  private static Transport openTransport(Environment environment, ClusterConfig config, int partition, Key nodeKey)
+  private static Transport openTransport(
+      Environment environment, ClusterConfig config, int partition, Key nodeKey)
       throws IOException {
     return Transport.forNode(
         environment,

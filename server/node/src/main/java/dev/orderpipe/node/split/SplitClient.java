@@ -1,41 +1,41 @@
 package dev.orderpipe.node.split;
 
 import dev.orderpipe.io.Agent;
-import java.util.ArrayList;
-import dev.orderpipe.protocol.slot.SplitMessage.AttemptState;
-import java.util.function.BooleanSupplier;
 import dev.orderpipe.io.Clock;
-import dev.orderpipe.protocol.config.ClusterConfig;
-import java.time.Duration;
 import dev.orderpipe.io.Environment;
-import java.io.IOException;
-import dev.orderpipe.protocol.auth.Key;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import dev.orderpipe.protocol.NodeId;
-import org.jspecify.annotations.Nullable;
-import dev.orderpipe.protocol.config.OperatorTransports;
-import java.util.Optional;
-import java.util.function.Predicate;
-import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.Principals;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.OperatorTransports;
+import dev.orderpipe.protocol.partition.SplitPlan;
 import dev.orderpipe.protocol.site.Site;
 import dev.orderpipe.protocol.site.SiteMap;
 import dev.orderpipe.protocol.slot.SiteMessage;
-import dev.orderpipe.protocol.transport.SlotChannel;
+import dev.orderpipe.protocol.slot.SplitMessage.AttemptState;
 import dev.orderpipe.protocol.slot.SplitMessage.SplitAction;
 import dev.orderpipe.protocol.slot.SplitMessage.SplitCommand;
-import dev.orderpipe.protocol.partition.SplitPlan;
 import dev.orderpipe.protocol.slot.SplitMessage.SplitRequest;
 import dev.orderpipe.protocol.slot.SplitMessage.SplitStatus;
 import dev.orderpipe.protocol.slot.SplitMessage.SplitUpdate;
-import java.util.concurrent.TimeUnit;
+import dev.orderpipe.protocol.transport.SlotChannel;
 import dev.orderpipe.protocol.transport.Transport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An operator's exchanges with sequencers about splits. Each blocks in a {@link Driver}, and repeats
- * its request until an answer or a timeout.
+ * An operator's exchanges with sequencers about splits. Each blocks in a {@link Driver}, and
+ * repeats its request until an answer or a timeout.
  */
 public final class SplitClient implements Agent {
   private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -69,9 +69,12 @@ public final class SplitClient implements Agent {
     this.driver = driver;
   }
 
-  /** Adds the splits that the nodes report. Without their answers, it returns what it has so far. */
+  /**
+   * Adds the splits that the nodes report. Without their answers, it returns what it has so far.
+   */
   public SplitLayout discoverSplits(ClusterConfig known) throws IOException {
-    SplitPlan reserved = queryAttempt(known, SplitPlan.NONE).map(SplitStatus::reserved).orElse(SplitPlan.NONE);
+    SplitPlan reserved =
+        queryAttempt(known, SplitPlan.NONE).map(SplitStatus::reserved).orElse(SplitPlan.NONE);
     ClusterConfig config = addSplits(known, reserved.child() - 1);
     if (!reserved.exists() || reserved.child() != config.getPartitionCount()) {
       return new SplitLayout(config, SplitPlan.NONE);
@@ -79,7 +82,9 @@ public final class SplitClient implements Agent {
     AttemptState state = queryState(config, reserved);
     return new SplitLayout(
         state == AttemptState.COMMITTED ? addSplits(config, reserved.child()) : config,
-        state == AttemptState.PENDING && reserved.findSite(config.getSiteId()).exists() ? reserved : SplitPlan.NONE);
+        state == AttemptState.PENDING && reserved.findSite(config.getSiteId()).exists()
+            ? reserved
+            : SplitPlan.NONE);
   }
 
   /** Returns {@code UNKNOWN} also if no sequencer of the plan's parent answers. */
@@ -100,17 +105,24 @@ public final class SplitClient implements Agent {
         all.add(getTransport(config, partition, Site.NONE));
       }
       Optional<SplitUpdate> update =
-          exchange(all, new SplitRequest(child), SplitUpdate.class, found -> found.split().child() == child);
+          exchange(
+              all,
+              new SplitRequest(child),
+              SplitUpdate.class,
+              found -> found.split().child() == child);
       if (update.isEmpty()) {
         break;
       }
-      config = config.withSplit(update.get().split(), config.createChildConfig(update.get().childSite()));
+      config =
+          config.withSplit(
+              update.get().split(), config.createChildConfig(update.get().childSite()));
     }
     return config;
   }
 
   /** Asks any sequencer of the plan's parent. */
-  private Optional<SplitStatus> queryAttempt(ClusterConfig config, SplitPlan plan) throws IOException {
+  private Optional<SplitStatus> queryAttempt(ClusterConfig config, SplitPlan plan)
+      throws IOException {
     return exchange(
         List.of(getTransport(config, plan.parent(), Site.NONE)),
         new SplitCommand(config.getSiteId(), 0, SplitAction.QUERY, plan),
@@ -119,7 +131,8 @@ public final class SplitClient implements Agent {
   }
 
   /** Returns the leader's status from before the effect of {@code command}. */
-  Optional<SplitStatus> sendToLeader(ClusterConfig config, int partition, SplitCommand command) throws IOException {
+  Optional<SplitStatus> sendToLeader(ClusterConfig config, int partition, SplitCommand command)
+      throws IOException {
     return exchange(
         List.of(getTransport(config, partition, Site.NONE)),
         command,
@@ -128,7 +141,8 @@ public final class SplitClient implements Agent {
   }
 
   /** Asks any sequencer of {@code partition} at another {@code site}. */
-  Optional<SplitStatus> queryOtherSite(ClusterConfig config, int partition, Site site) throws IOException {
+  Optional<SplitStatus> queryOtherSite(ClusterConfig config, int partition, Site site)
+      throws IOException {
     return exchange(
         List.of(getTransport(config, partition, site)),
         new SplitCommand(site.id(), 0, SplitAction.QUERY, SplitPlan.NONE),
@@ -156,10 +170,12 @@ public final class SplitClient implements Agent {
   }
 
   private <T extends SiteMessage> Optional<T> exchange(
-      List<Transport> targets, SiteMessage message, Class<T> answerType, Predicate<T> filter) throws IOException {
+      List<Transport> targets, SiteMessage message, Class<T> answerType, Predicate<T> filter)
+      throws IOException {
     recipients = targets;
     request = message;
-    answerFilter = received -> answerType.isInstance(received) && filter.test(answerType.cast(received));
+    answerFilter =
+        received -> answerType.isInstance(received) && filter.test(answerType.cast(received));
     awaitAnswer(TIMEOUT);
     return Optional.ofNullable(answerType.cast(answer));
   }
@@ -179,8 +195,11 @@ public final class SplitClient implements Agent {
     for (Transport transport : transports.values()) {
       workCount += transport.poll((_, _, _, _, _) -> {});
     }
-    if (nextRequestNs == Long.MAX_VALUE) { return workCount; } else if (answer != null || nowNs >= timeoutNs) {
-      nextRequestNs = Long.MAX_VALUE; workCount++;
+    if (nextRequestNs == Long.MAX_VALUE) {
+      return workCount;
+    } else if (answer != null || nowNs >= timeoutNs) {
+      nextRequestNs = Long.MAX_VALUE;
+      workCount++;
     } else if (nowNs >= nextRequestNs) {
       nextRequestNs = recipients.isEmpty() ? timeoutNs : nowNs + RETRY_INTERVAL_NS;
       recipients.forEach(transport -> sendRequest(transport, nowNs));
@@ -206,22 +225,29 @@ public final class SplitClient implements Agent {
   }
 
   /** {@link Site#NONE} selects the site of {@code config}. */
-  private Transport getTransport(ClusterConfig config, int partition, Site site) throws IOException {
+  private Transport getTransport(ClusterConfig config, int partition, Site site)
+      throws IOException {
     Target target = new Target(site.exists() ? site.id() : config.getSiteId(), partition);
     Transport known = transports.get(target);
     if (known != null) {
       return known;
     }
-    Transport transport = OperatorTransports.openTransport(environment, config, partition, operatorKey);
+    Transport transport =
+        OperatorTransports.openTransport(environment, config, partition, operatorKey);
     if (site.exists()) {
       transport.getSlotChannel().moveToSite(site);
     }
-    transport.getSlotChannel().setSiteListener((message, _, _) -> {
-      // The first request is sent after all datagrams of earlier exchanges have been read.
-      if (requestCount > 0 && recipients.contains(transport) && answerFilter.test(message)) {
-        answer = message;
-      }
-    });
+    transport
+        .getSlotChannel()
+        .setSiteListener(
+            (message, _, _) -> {
+              // The first request is sent after all datagrams of earlier exchanges have been read.
+              if (requestCount > 0
+                  && recipients.contains(transport)
+                  && answerFilter.test(message)) {
+                answer = message;
+              }
+            });
     transports.put(target, transport);
     return transport;
   }

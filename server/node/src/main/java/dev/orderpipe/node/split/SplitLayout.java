@@ -1,9 +1,9 @@
 package dev.orderpipe.node.split;
 
 import dev.orderpipe.protocol.config.ClusterConfig;
-import java.util.List;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.partition.SplitPlan;
+import java.util.List;
 
 /**
  * What one machine knows of the partitions of its site.

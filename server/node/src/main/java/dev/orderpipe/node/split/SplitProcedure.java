@@ -1,23 +1,23 @@
 package dev.orderpipe.node.split;
 
-import dev.orderpipe.protocol.slot.SplitMessage.AttemptState;
-import dev.orderpipe.protocol.partition.ChildSite;
 import dev.orderpipe.protocol.config.ClusterConfig;
-import java.util.stream.Collectors;
-import java.time.Duration;
+import dev.orderpipe.protocol.partition.ChildSite;
 import dev.orderpipe.protocol.partition.HashRange;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.orderpipe.protocol.partition.PartitionMap;
+import dev.orderpipe.protocol.partition.Split;
+import dev.orderpipe.protocol.partition.SplitPlan;
 import dev.orderpipe.protocol.site.Site;
 import dev.orderpipe.protocol.site.SiteMap;
-import dev.orderpipe.protocol.partition.Split;
+import dev.orderpipe.protocol.slot.SplitMessage.AttemptState;
 import dev.orderpipe.protocol.slot.SplitMessage.SplitAction;
 import dev.orderpipe.protocol.slot.SplitMessage.SplitCommand;
-import dev.orderpipe.protocol.partition.SplitPlan;
 import dev.orderpipe.protocol.slot.SplitMessage.SplitStatus;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The steps of {@code orderpipe split}. Each iteration reads the logs again and takes one step, so
@@ -31,10 +31,13 @@ public final class SplitProcedure {
     /** Returns the child's addresses at the local site, and then at the standby if there is one. */
     List<ChildSite> placeChild(ClusterConfig config, @Nullable Standby standby) throws IOException;
 
-    /** Precedes every step of {@code plan}. A repeated command passes it to {@link #splitPartition}. */
+    /**
+     * Precedes every step of {@code plan}. A repeated command passes it to {@link #splitPartition}.
+     */
     void onPlan(SplitPlan plan) throws IOException;
 
-    /** Returns {@code config} with the splits that the nodes report. */ SplitLayout updateLayout(ClusterConfig config) throws IOException;
+    /** Returns {@code config} with the splits that the nodes report. */
+    SplitLayout updateLayout(ClusterConfig config) throws IOException;
 
     /** Names what the command waits for, whenever that changes. */
     void onWait(String cause);
@@ -75,7 +78,8 @@ public final class SplitProcedure {
   /**
    * Returns once both halves decide.
    *
-   * @param interrupted the plan of an earlier command that did not return, or {@link SplitPlan#NONE}
+   * @param interrupted the plan of an earlier command that did not return, or {@link
+   *     SplitPlan#NONE}
    */
   public Split splitPartition(SplitPlan interrupted, Duration timeout) throws IOException {
     plan = interrupted.parent() == parent ? interrupted : SplitPlan.NONE;
@@ -91,7 +95,8 @@ public final class SplitProcedure {
 
   private void repeatStep(Step step, Duration timeout) throws IOException {
     long deadlineNs = client.getClock().getMonotonicNs() + timeout.toNanos();
-     String lastCause = ""; while (true) {
+    String lastCause = "";
+    while (true) {
       layout = listener.updateLayout(layout.config());
       try {
         step.runStep();
@@ -121,8 +126,10 @@ public final class SplitProcedure {
       throw new SplitException("the split was cancelled, by an operator or a promotion");
     } else if (state == AttemptState.PENDING) {
       hasJoinedPlan = true;
-      throw new NotReadyException(describeProgress(status)); }
-    SplitStatus registry = queryPrimary(0, SplitPlan.NONE); SplitPlan reserved = registry.reserved();
+      throw new NotReadyException(describeProgress(status));
+    }
+    SplitStatus registry = queryPrimary(0, SplitPlan.NONE);
+    SplitPlan reserved = registry.reserved();
     if (reserved.exists() && reserved.child() >= layout.config().getPartitionCount()) {
       advanceReservedPlan(reserved);
     }
@@ -136,7 +143,8 @@ public final class SplitProcedure {
     if (status.state() == AttemptState.CANCELLED) {
       return;
     } else if (status.state() == AttemptState.COMMITTED) {
-      throw new NotReadyException("the addresses of partition " + reserved.child() + " are unknown");
+      throw new NotReadyException(
+          "the addresses of partition " + reserved.child() + " are unknown");
     } else if (reserved.parent() == parent) {
       selectPlan(reserved);
     }
@@ -145,33 +153,44 @@ public final class SplitProcedure {
     }
     // A restore or a new standby may have changed the sites since the reservation.
     Site standby = querySites(reserved.parent()).standby();
-    boolean hasAllSites = reserved.findSite(status.siteId()).exists() && (!standby.exists() || reserved.findSite(standby.id()).exists());
-    
-    sendCommand(reserved.parent(), status, hasAllSites ? SplitAction.PREPARE : SplitAction.CANCEL, reserved);
+    boolean hasAllSites =
+        reserved.findSite(status.siteId()).exists()
+            && (!standby.exists() || reserved.findSite(standby.id()).exists());
+
+    sendCommand(
+        reserved.parent(),
+        status,
+        hasAllSites ? SplitAction.PREPARE : SplitAction.CANCEL,
+        reserved);
     throw new NotReadyException("partition " + reserved.parent() + " has not logged the plan");
   }
 
-  private void reservePlan(SplitStatus registry, SplitStatus status) throws IOException, NotReadyException {
+  private void reservePlan(SplitStatus registry, SplitStatus status)
+      throws IOException, NotReadyException {
     ClusterConfig config = layout.config();
     // Partition 0 can lose a reservation in a data loss, so each log must confirm the next number.
     for (int partition = 0; partition < config.getPartitionCount(); partition++) {
       SplitStatus other = queryPrimary(partition, SplitPlan.NONE);
       if (other.mapVersion() > config.getPartitionMap().getVersion()) {
-        layout = new SplitLayout(client.addSplits(config, config.getPartitionCount()), layout.pending());
+        layout =
+            new SplitLayout(client.addSplits(config, config.getPartitionCount()), layout.pending());
         throw new NotReadyException("partition " + partition + " has a split that is unknown here");
       } else if (other.pending().exists()) {
         throw new NotReadyException(describeProgress(other));
       }
     }
     HashRange range = config.getPartitionMap().getRange(parent);
-    if (range.firstHash() == range.lastHash() || config.getPartitionCount() == PartitionMap.MAX_PARTITION_COUNT) {
+    if (range.firstHash() == range.lastHash()
+        || config.getPartitionCount() == PartitionMap.MAX_PARTITION_COUNT) {
       throw new SplitException(
           "partition %d has the hashes %s, in a cluster of %d partitions, and cannot be split"
               .formatted(parent, range, config.getPartitionCount()));
     }
     // The time keeps an attempt unique if a data loss has removed its predecessor from the logs.
     long attempt =
-        Math.max(client.getClock().getEpochMicros(), Math.max(registry.reserved().attempt(), status.lastAttempt()) + 1);
+        Math.max(
+            client.getClock().getEpochMicros(),
+            Math.max(registry.reserved().attempt(), status.lastAttempt()) + 1);
     List<ChildSite> sites = listener.placeChild(config, findStandby());
     selectPlan(new SplitPlan(attempt, parent, config.getPartitionCount(), sites));
     sendCommand(0, registry, SplitAction.RESERVE, plan);
@@ -180,7 +199,8 @@ public final class SplitProcedure {
   private void advanceCancellation() throws IOException, NotReadyException {
     SplitPlan reserved = queryPrimary(0, SplitPlan.NONE).reserved();
     SplitPlan pending = queryPrimary(parent, SplitPlan.NONE).pending();
-    SplitPlan target = plan.exists() ? plan : pending.exists() || reserved.parent() != parent ? pending : reserved;
+    SplitPlan target =
+        plan.exists() ? plan : pending.exists() || reserved.parent() != parent ? pending : reserved;
     SplitStatus status = queryPrimary(parent, target);
     if (status.state() == AttemptState.PENDING || status.state() == AttemptState.UNKNOWN) {
       plan = target;
@@ -216,7 +236,8 @@ public final class SplitProcedure {
     return client
         .queryOtherSite(layout.config(), parent, site)
         .map(status -> new Standby(site, status.supervisorPort()))
-        .orElseThrow(() -> new NotReadyException("the standby of partition " + parent + " does not answer"));
+        .orElseThrow(
+            () -> new NotReadyException("the standby of partition " + parent + " does not answer"));
   }
 
   private String describeProgress(SplitStatus status) {
@@ -226,38 +247,54 @@ public final class SplitProcedure {
         return "the 12 nodes of partition %d on %s do not all follow partition %d"
             .formatted(
                 pending.child(),
-                pending.sites().get(index).hosts().stream().distinct().map(InetAddress::getHostAddress).collect(Collectors.joining(", ")),
+                pending.sites().get(index).hosts().stream()
+                    .distinct()
+                    .map(InetAddress::getHostAddress)
+                    .collect(Collectors.joining(", ")),
                 pending.parent());
       }
     }
-    return "partition %d is catching up with partition %d".formatted(pending.child(), pending.parent());
+    return "partition %d is catching up with partition %d"
+        .formatted(pending.child(), pending.parent());
   }
 
   private SiteMap querySites(int partition) throws IOException, NotReadyException {
-    return client.querySites(layout.config(), partition).orElseThrow(() -> createSilence(partition));
+    return client
+        .querySites(layout.config(), partition)
+        .orElseThrow(() -> createSilence(partition));
   }
 
-  private SplitStatus queryPrimary(int partition, SplitPlan queried) throws IOException, NotReadyException {
+  private SplitStatus queryPrimary(int partition, SplitPlan queried)
+      throws IOException, NotReadyException {
     SplitStatus status = queryLeader(partition, queried);
     if (!status.deciding()) {
       throw new SplitException(
-          "partition " + partition + " is not the primary at this site; run the command at the site that is");
+          "partition "
+              + partition
+              + " is not the primary at this site; run the command at the site that is");
     }
     return status;
   }
 
-  private SplitStatus queryLeader(int partition, SplitPlan queried) throws IOException, NotReadyException {
+  private SplitStatus queryLeader(int partition, SplitPlan queried)
+      throws IOException, NotReadyException {
     ClusterConfig config = layout.config();
     if (partition >= config.getPartitionCount()) {
       throw new NotReadyException("the addresses of partition " + partition + " are unknown");
     }
     return client
-        .sendToLeader(config, partition, new SplitCommand(config.getSiteId(), 0, SplitAction.QUERY, queried))
+        .sendToLeader(
+            config, partition, new SplitCommand(config.getSiteId(), 0, SplitAction.QUERY, queried))
         .orElseThrow(() -> createSilence(partition));
   }
 
-  private void sendCommand(int partition, SplitStatus status, SplitAction action, SplitPlan argument) throws IOException {
-    client.sendToLeader(layout.config(), partition, new SplitCommand(status.siteId(), status.version(), action, argument));
+  private void sendCommand(
+      int partition, SplitStatus status, SplitAction action, SplitPlan argument)
+      throws IOException {
+    client.sendToLeader(
+        layout.config(),
+        partition,
+        new SplitCommand(status.siteId(), status.version(), action, argument));
   }
 
   private static NotReadyException createSilence(int partition) {

@@ -1,7 +1,5 @@
 package dev.orderpipe.supervisor.node;
 
-import dev.orderpipe.supervisor.split.ChildStarter;
-
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.multicast.LinkSender;
@@ -23,6 +21,7 @@ import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.LaunchMode;
 import dev.orderpipe.supervisor.PidFile;
 import dev.orderpipe.supervisor.Ports;
+import dev.orderpipe.supervisor.split.ChildStarter;
 import dev.orderpipe.supervisor.storage.ArchivingDisk;
 import dev.orderpipe.supervisor.storage.AuditArchive;
 import dev.orderpipe.supervisor.storage.NodeStorage;
@@ -71,10 +70,11 @@ public final class NodeRunner {
     }
     MemoryBudget budget = cluster.createCheckedBudget(memory, node.address().getAddress());
     Key key = cluster.directory().getKeyFiles().readNodeKey();
-    
+
     try (Closeable _ = acquirePidFile(mode)) {
       Ports.checkBindable(node.name(), node.address());
-      startLogging(mode); if (cluster.config().isPendingChild(node.partition())) {
+      startLogging(mode);
+      if (cluster.config().isPendingChild(node.partition())) {
         ChildStarter.seedSlot(cluster, node);
       }
       NodeIdentity identity = createIdentity(key);
@@ -123,7 +123,7 @@ public final class NodeRunner {
     return new NodeIdentity(config, node, key, ProcessHandle.current().pid());
   }
 
-private NodeDisks addArchive(NodeDisks disks) {
+  private NodeDisks addArchive(NodeDisks disks) {
     AuditArchive archive = AuditArchive.of(cluster.directory(), node);
     Path dataDirectory = cluster.directory().getDataDirectory(node);
     return archive.isEnabled()

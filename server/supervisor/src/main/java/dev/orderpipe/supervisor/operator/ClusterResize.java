@@ -1,6 +1,5 @@
 package dev.orderpipe.supervisor.operator;
 
-import dev.orderpipe.io.system.disk.Directories;
 import dev.orderpipe.node.memory.MemoryRequirement;
 import dev.orderpipe.node.status.NodeReport;
 import dev.orderpipe.node.status.NodeSummary;
@@ -13,8 +12,6 @@ import dev.orderpipe.protocol.config.ConfigParser;
 import dev.orderpipe.supervisor.Cluster;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +91,7 @@ public final class ClusterResize {
   /** Writes the keys of the new gateways, then replaces {@code cluster.toml} atomically. */
   public ClusterConfig writeFiles() throws IOException {
     directory.getKeyFiles().addGatewayKeys(config.gatewayCount());
-directory.replaceConfigText(text);
+    directory.replaceConfigText(text);
     return config;
   }
 

@@ -49,15 +49,17 @@ public final class BackgroundStarter {
   }
 
   /** Starts the stopped ones of {@code nodes} whose host has no supervisor, and does not wait. */
-  public static void startUnsupervisedNodes(Cluster cluster, List<NodeConfig> nodes) throws IOException {
+  public static void startUnsupervisedNodes(Cluster cluster, List<NodeConfig> nodes)
+      throws IOException {
     for (NodeConfig node : nodes) {
-      if (!new Supervisor(cluster, node.address().getAddress()).getPidFile().isOwned() && !cluster.getPidFile(node).isOwned()) {
+      if (!new Supervisor(cluster, node.address().getAddress()).getPidFile().isOwned()
+          && !cluster.getPidFile(node).isOwned()) {
         ChildProcess.startNode(cluster, node, LaunchMode.BACKGROUND, ChildNodeMain.class, Map.of());
       }
     }
   }
 
-/** Starts the nodes that are not running, waits until they answer, and returns their number. */
+  /** Starts the nodes that are not running, waits until they answer, and returns their number. */
   public int startNodes(boolean restartCrashedNodes, Duration warmUpLimit) throws IOException {
     if (!restartCrashedNodes) {
       BackgroundStopper.stopProcesses(

@@ -1,7 +1,5 @@
 package dev.orderpipe.supervisor.process;
 
-import dev.orderpipe.supervisor.split.ChildStarter;
-
 import dev.orderpipe.io.system.disk.PrivateFiles;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
@@ -9,6 +7,7 @@ import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.LaunchMode;
 import dev.orderpipe.supervisor.node.NodeOpener;
 import dev.orderpipe.supervisor.node.NodeRunner;
+import dev.orderpipe.supervisor.split.ChildStarter;
 import dev.orderpipe.supervisor.support.Failures;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,7 +37,8 @@ public final class ChildNodeMain {
     ChildProcess.detachFromParent();
     PrivateFiles.restrictCreationMask();
     try {
-      Cluster cluster = ChildStarter.openCluster(new ClusterDirectory(Path.of(arguments[1])), arguments[2]);
+      Cluster cluster =
+          ChildStarter.openCluster(new ClusterDirectory(Path.of(arguments[1])), arguments[2]);
       new NodeRunner(cluster, cluster.selectNode(arguments[2]))
           .runNode(LaunchMode.valueOf(arguments[3]), createOpener.apply(cluster.directory()));
     } catch (Exception e) {

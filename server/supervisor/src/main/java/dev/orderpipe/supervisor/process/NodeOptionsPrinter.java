@@ -1,9 +1,8 @@
 package dev.orderpipe.supervisor.process;
 
-import dev.orderpipe.supervisor.split.ChildStarter;
-
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.split.ChildStarter;
 import dev.orderpipe.supervisor.support.Failures;
 import java.nio.file.Path;
 
@@ -13,7 +12,8 @@ final class NodeOptionsPrinter {
 
   public static void main(String[] arguments) throws Exception {
     try {
-      Cluster cluster = ChildStarter.openCluster(new ClusterDirectory(Path.of(arguments[0])), arguments[1]);
+      Cluster cluster =
+          ChildStarter.openCluster(new ClusterDirectory(Path.of(arguments[0])), arguments[1]);
       System.out.println(
           JavaCommands.readNodeOptions(cluster.config(), cluster.selectNode(arguments[1])));
     } catch (Exception e) {

@@ -1,11 +1,9 @@
 package dev.orderpipe.supervisor.process;
 
-import dev.orderpipe.protocol.config.ClusterDirectory;
-import java.util.function.Supplier;
-
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.node.slot.HostAgent;
 import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.PidFile;
@@ -16,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,12 +29,16 @@ final class SupervisionLoop implements Agent {
   private static final long IDLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
   private final Map<NodeConfig, SupervisedNode> nodes = new ConcurrentHashMap<>();
-  private final ClusterDirectory directory; private final Supplier<ClusterConfig> splitSource;
+  private final ClusterDirectory directory;
+  private final Supplier<ClusterConfig> splitSource;
   private final HostAgent agent;
   private long nextPollNs;
 
   /** {@code splitSource} supplies the configuration with the newest splits, and a pending one. */
-SupervisionLoop(ClusterDirectory directory, HostAgent agent, Supplier<ClusterConfig> splitSource) { this.directory = directory; this.splitSource = splitSource;
+  SupervisionLoop(
+      ClusterDirectory directory, HostAgent agent, Supplier<ClusterConfig> splitSource) {
+    this.directory = directory;
+    this.splitSource = splitSource;
     this.agent = agent;
   }
 
@@ -59,7 +62,9 @@ SupervisionLoop(ClusterDirectory directory, HostAgent agent, Supplier<ClusterCon
     nodes.values().forEach(SupervisedNode::endSupervision);
   }
 
-  private void pollNodes() { agent.adoptSplits(splitSource.get()); Cluster cluster = new Cluster(directory, agent.getConfig());
+  private void pollNodes() {
+    agent.adoptSplits(splitSource.get());
+    Cluster cluster = new Cluster(directory, agent.getConfig());
     for (NodeConfig node : agent.getNodes()) {
       nodes
           .computeIfAbsent(node, _ -> new SupervisedNode(cluster, node))
@@ -77,7 +82,8 @@ SupervisionLoop(ClusterDirectory directory, HostAgent agent, Supplier<ClusterCon
     PidFile pidFile = PidFile.of(directory, node.getFileName());
     try {
       if (!pidFile.isOwned()) {
-        LOG.warn("{} has been replaced or discarded, and will not be restarted", node.getFileName());
+        LOG.warn(
+            "{} has been replaced or discarded, and will not be restarted", node.getFileName());
         Objects.requireNonNull(nodes.remove(node)).endSupervision();
       } else if (agent.getNodes().stream()
           .map(NodeConfig::address)

@@ -1,7 +1,5 @@
 package dev.orderpipe.supervisor.process;
 
-import dev.orderpipe.supervisor.split.SplitWatcher;
-
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.io.system.scheduling.PollingSettings;
@@ -10,6 +8,7 @@ import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.LaunchMode;
 import dev.orderpipe.supervisor.PidFile;
+import dev.orderpipe.supervisor.split.SplitWatcher;
 import dev.orderpipe.supervisor.storage.PublicFiles;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.Logging;
@@ -58,7 +57,8 @@ public final class Supervisor {
       HostMemory memory = JavaCommands.predictNodeMemory(cluster.config());
       HostAgent agent = new HostAgent(cluster.config(), host, memory, key, environment, disk);
       agent.measureLoad(HostInspector::readProcessorLoad, HostInspector.THIS_HOST.coreCount());
-      SupervisionLoop loop = new SupervisionLoop(cluster.directory(), agent, new SplitWatcher(cluster)::getNodeConfig);
+      SupervisionLoop loop =
+          new SupervisionLoop(cluster.directory(), agent, new SplitWatcher(cluster)::getNodeConfig);
       Runtime.getRuntime().addShutdownHook(new Thread(loop::endSupervision));
       while (Files.exists(getPidFile().path())) {
         environment.runCycle(loop);

@@ -1,32 +1,30 @@
 package dev.orderpipe.supervisor.split;
 
-import dev.orderpipe.node.split.ChildSeeder;
-import java.io.Closeable;
-import dev.orderpipe.supervisor.Cluster;
-import dev.orderpipe.protocol.config.ClusterConfig;
-import dev.orderpipe.protocol.config.ClusterDirectory;
-import dev.orderpipe.supervisor.support.CommandException;
-import dev.orderpipe.io.system.disk.Directories;
+import dev.orderpipe.consensus.store.LogDisks;
 import dev.orderpipe.io.Disk;
+import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.io.system.disk.FileDisk;
+import dev.orderpipe.io.system.scheduling.PollingSettings;
+import dev.orderpipe.node.split.ChildSeeder;
+import dev.orderpipe.node.split.SplitLayout;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.storage.PreUpgradeFiles;
+import dev.orderpipe.supervisor.support.CommandException;
+import dev.orderpipe.supervisor.support.Polling;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumMap;
-import dev.orderpipe.io.system.disk.FileDisk;
-import java.io.IOException;
-import dev.orderpipe.protocol.auth.Key;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
-import dev.orderpipe.consensus.store.LogDisks;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.protocol.NodeId;
-import java.nio.file.Path;
-import dev.orderpipe.supervisor.support.Polling;
-import dev.orderpipe.io.system.scheduling.PollingSettings;
-import dev.orderpipe.supervisor.storage.PreUpgradeFiles;
-import dev.orderpipe.protocol.Role;
-import dev.orderpipe.node.split.SplitLayout;
-import dev.orderpipe.io.system.SystemEnvironment;
 
 /** Prepares the start of a node that may belong to the child of a pending split. */
 public final class ChildStarter {
@@ -45,8 +43,11 @@ public final class ChildStarter {
     this.node = node;
   }
 
-  /** Returns the cluster as the node {@code nodeName} sees it, which may be one of a pending child. */
-  public static Cluster openCluster(ClusterDirectory directory, String nodeName) throws IOException {
+  /**
+   * Returns the cluster as the node {@code nodeName} sees it, which may be one of a pending child.
+   */
+  public static Cluster openCluster(ClusterDirectory directory, String nodeName)
+      throws IOException {
     Cluster cluster = Cluster.open(directory);
     if (cluster.config().getNodes().stream().anyMatch(node -> node.name().equals(nodeName))) {
       return cluster;
@@ -58,8 +59,9 @@ public final class ChildStarter {
   }
 
   /**
-   * Returns once the node's slot has a first checkpoint, or needs none. The first of the slot's four
-   * processes copies it for all. The caller holds the node's PID file, but not its data directory.
+   * Returns once the node's slot has a first checkpoint, or needs none. The first of the slot's
+   * four processes copies it for all. The caller holds the node's PID file, but not its data
+   * directory.
    */
   public static void seedSlot(Cluster cluster, NodeConfig node) throws IOException {
     String lockName = "seed-%d-%d.lock".formatted(node.partition(), node.id().slot());
@@ -81,7 +83,8 @@ public final class ChildStarter {
       ChildSeeder seeder = new ChildSeeder(environment, layout, node.id().slot(), key);
       while (true) {
         try {
-          seeder.seedNodes(this::openDisk, byteCount -> LockSupport.parkNanos(byteCount * PAUSE_NS_PER_BYTE));
+          seeder.seedNodes(
+              this::openDisk, byteCount -> LockSupport.parkNanos(byteCount * PAUSE_NS_PER_BYTE));
           return;
         } catch (IOException e) {
           if (!String.valueOf(e.getMessage()).equals(lastFailure)) {
@@ -106,9 +109,10 @@ public final class ChildStarter {
   private Disk openDisk(Role role) throws IOException {
     FileDisk disk = disks.get(role);
     if (disk == null) {
-      
+
       disk = new FileDisk(getDataDirectory(role));
-      disks.put(role, disk); PreUpgradeFiles.markUpgraded(getDataDirectory(role));
+      disks.put(role, disk);
+      PreUpgradeFiles.markUpgraded(getDataDirectory(role));
     }
     return disk;
   }
@@ -121,6 +125,9 @@ public final class ChildStarter {
   }
 
   private Path getDataDirectory(Role role) {
-    return cluster.directory().getDataDirectory(cluster.config().getNode(node.partition(), NodeId.of(role, node.id().slot())));
+    return cluster
+        .directory()
+        .getDataDirectory(
+            cluster.config().getNode(node.partition(), NodeId.of(role, node.id().slot())));
   }
 }

@@ -1,15 +1,15 @@
 package dev.orderpipe.supervisor.split;
 
-import dev.orderpipe.protocol.slot.SplitMessage.AttemptState;
-import dev.orderpipe.protocol.config.ClusterConfig;
-import dev.orderpipe.protocol.config.ClusterDirectory;
-import java.io.IOException;
+import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.io.system.scheduling.PollingSettings;
-import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.node.split.SplitClient;
 import dev.orderpipe.node.split.SplitLayout;
+import dev.orderpipe.protocol.auth.Principals;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.partition.SplitPlan;
-import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.protocol.slot.SplitMessage.AttemptState;
+import java.io.IOException;
 
 /** A {@link SplitClient} on this machine's network. Only one thread may use it. */
 public final class SplitConnection implements AutoCloseable {
@@ -46,7 +46,8 @@ public final class SplitConnection implements AutoCloseable {
       files.cancelPlan(plan, config);
     }
     SplitLayout found =
-        client.discoverSplits(state == AttemptState.COMMITTED ? client.addSplits(config, plan.child()) : config);
+        client.discoverSplits(
+            state == AttemptState.COMMITTED ? client.addSplits(config, plan.child()) : config);
     files.storeLayout(found, state == AttemptState.COMMITTED ? plan : SplitPlan.NONE);
     return files.readLayout(found.config());
   }

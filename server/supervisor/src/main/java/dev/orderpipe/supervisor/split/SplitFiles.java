@@ -1,29 +1,29 @@
 package dev.orderpipe.supervisor.split;
 
-import dev.orderpipe.supervisor.process.BackgroundStopper;
-import java.nio.BufferUnderflowException;
-import java.nio.ByteBuffer;
-import java.io.Closeable;
-import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.io.system.disk.Directories;
+import dev.orderpipe.node.split.SplitLayout;
+import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
-import dev.orderpipe.io.system.disk.Directories;
-import java.nio.channels.FileChannel;
+import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.protocol.partition.SplitPlan;
+import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.process.BackgroundStopper;
 import dev.orderpipe.supervisor.support.FileTrees;
-import java.nio.file.Files;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.nio.file.NoSuchFileException;
-import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.protocol.NodeId;
-import java.nio.file.Path;
-import dev.orderpipe.node.split.SplitLayout;
-import dev.orderpipe.protocol.partition.SplitPlan;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 
 /**
  * Keeps a {@link SplitLayout} in a cluster directory: the committed splits in {@code cluster.toml},
@@ -36,7 +36,8 @@ public record SplitFiles(ClusterDirectory directory) {
   /** The pending file gets this name until the data of its child is deleted. */
   private static final String CANCELLED_NAME = "cancelled-split";
 
-  private static final String COMMAND_NAME = "requested-split"; private static final String LOCK_NAME = "split.lock";
+  private static final String COMMAND_NAME = "requested-split";
+  private static final String LOCK_NAME = "split.lock";
 
   /** {@code config} is the content of {@code cluster.toml}. */
   public SplitLayout readLayout(ClusterConfig config) throws IOException {
@@ -53,10 +54,14 @@ public record SplitFiles(ClusterDirectory directory) {
     }
   }
 
-  /** {@code committed} is a plan whose parent has reported its commit, or {@link SplitPlan#NONE}. */
+  /**
+   * {@code committed} is a plan whose parent has reported its commit, or {@link SplitPlan#NONE}.
+   */
   void storeLayout(SplitLayout layout, SplitPlan committed) throws IOException {
     ClusterConfig config = layout.config();
-    if (!layout.pending().exists() && config.getPartitionMap().getVersion() == 0 && !Files.exists(getPath(CANCELLED_NAME))) {
+    if (!layout.pending().exists()
+        && config.getPartitionMap().getVersion() == 0
+        && !Files.exists(getPath(CANCELLED_NAME))) {
       return;
     }
     try (Closeable _ = lockFile(LOCK_NAME)) {
@@ -67,13 +72,17 @@ public record SplitFiles(ClusterDirectory directory) {
         Files.delete(getPath(PENDING_NAME));
         stored = SplitPlan.NONE;
       }
-      if (!stored.exists() && layout.pending().exists() && layout.pending().child() == storedCount) {
+      if (!stored.exists()
+          && layout.pending().exists()
+          && layout.pending().child() == storedCount) {
         writePlan(PENDING_NAME, layout.pending());
       }
     }
   }
 
-  /** Returns the plan of a {@code split} command that has not returned, or {@link SplitPlan#NONE}. */
+  /**
+   * Returns the plan of a {@code split} command that has not returned, or {@link SplitPlan#NONE}.
+   */
   SplitPlan readRequestedPlan(ClusterConfig config) throws IOException {
     return readPlan(COMMAND_NAME, config);
   }
@@ -114,7 +123,13 @@ public record SplitFiles(ClusterDirectory directory) {
     List<InetSocketAddress> addresses = plan.findSite(config.getSiteId()).nodeAddresses();
     List<NodeConfig> nodes =
         NodeId.ALL.stream()
-            .map(id -> new NodeConfig(config.getNodeName(plan.child(), id), plan.child(), id, addresses.get(id.index())))
+            .map(
+                id ->
+                    new NodeConfig(
+                        config.getNodeName(plan.child(), id),
+                        plan.child(),
+                        id,
+                        addresses.get(id.index())))
             .toList();
     Cluster cluster = new Cluster(directory, config);
     BackgroundStopper.stopProcesses(nodes.stream().map(cluster::getPidFile).toList());

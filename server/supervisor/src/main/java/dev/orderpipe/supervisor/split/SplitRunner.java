@@ -1,24 +1,24 @@
 package dev.orderpipe.supervisor.split;
 
-import dev.orderpipe.supervisor.process.BackgroundStarter;
-import dev.orderpipe.protocol.partition.ChildSite;
-import dev.orderpipe.supervisor.Cluster;
-import dev.orderpipe.protocol.config.ClusterConfig;
-import dev.orderpipe.supervisor.support.CommandException;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.io.IOException;
-import java.net.InetAddress;
-import dev.orderpipe.supervisor.process.JavaCommands;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.orderpipe.supervisor.Ports;
-import java.util.Set;
-import dev.orderpipe.protocol.partition.Split;
 import dev.orderpipe.node.split.SplitLayout;
-import dev.orderpipe.protocol.partition.SplitPlan;
 import dev.orderpipe.node.split.SplitProcedure;
 import dev.orderpipe.node.split.SplitProcedure.Standby;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.partition.ChildSite;
+import dev.orderpipe.protocol.partition.Split;
+import dev.orderpipe.protocol.partition.SplitPlan;
+import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.Ports;
+import dev.orderpipe.supervisor.process.BackgroundStarter;
+import dev.orderpipe.supervisor.process.JavaCommands;
+import dev.orderpipe.supervisor.support.CommandException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link SplitProcedure} for the cluster directory of this machine. */
 public final class SplitRunner implements SplitProcedure.Listener, AutoCloseable {
@@ -32,7 +32,8 @@ public final class SplitRunner implements SplitProcedure.Listener, AutoCloseable
   private SplitPlan startedPlan = SplitPlan.NONE;
   private boolean isCancelling;
 
-  public SplitRunner(Cluster cluster, int parent, ChildPlacement placement, Consumer<String> report) throws IOException {
+  public SplitRunner(Cluster cluster, int parent, ChildPlacement placement, Consumer<String> report)
+      throws IOException {
     this.cluster = cluster;
     this.parent = parent;
     this.placement = placement;
@@ -43,7 +44,8 @@ public final class SplitRunner implements SplitProcedure.Listener, AutoCloseable
     if (parent < 0 || parent >= config.getPartitionCount()) {
       connection.close();
       throw CommandException.forBadInput(
-          "--partition must be from 0 to %d, but is %d".formatted(config.getPartitionCount() - 1, parent));
+          "--partition must be from 0 to %d, but is %d"
+              .formatted(config.getPartitionCount() - 1, parent));
     }
     procedure = new SplitProcedure(connection.getClient(), config, parent, this);
   }
@@ -62,7 +64,8 @@ public final class SplitRunner implements SplitProcedure.Listener, AutoCloseable
   }
 
   @Override
-  public List<ChildSite> placeChild(ClusterConfig config, @Nullable Standby standby) throws IOException {
+  public List<ChildSite> placeChild(ClusterConfig config, @Nullable Standby standby)
+      throws IOException {
     List<ChildSite> sites;
     try {
       sites = placement.placeChild(config, parent, standby);
@@ -82,10 +85,16 @@ public final class SplitRunner implements SplitProcedure.Listener, AutoCloseable
   @Override
   public void onPlan(SplitPlan plan) throws IOException {
     List<InetAddress> hosts =
-        plan.sites().stream().filter(site -> site.siteId() == cluster.config().getSiteId()).flatMap(site -> site.hosts().stream()).toList();
-    if (!hosts.isEmpty() && !placement.hosts().isEmpty() && !Set.copyOf(placement.hosts()).equals(Set.copyOf(hosts))) {
+        plan.sites().stream()
+            .filter(site -> site.siteId() == cluster.config().getSiteId())
+            .flatMap(site -> site.hosts().stream())
+            .toList();
+    if (!hosts.isEmpty()
+        && !placement.hosts().isEmpty()
+        && !Set.copyOf(placement.hosts()).equals(Set.copyOf(hosts))) {
       throw CommandException.forFailure(
-          "partition %d is already being split onto other hosts; omit --hosts to wait for that, or add --cancel".formatted(parent));
+          "partition %d is already being split onto other hosts; omit --hosts to wait for that, or add --cancel"
+              .formatted(parent));
     }
     files.writeRequestedPlan(plan);
   }
@@ -93,9 +102,13 @@ public final class SplitRunner implements SplitProcedure.Listener, AutoCloseable
   @Override
   public SplitLayout updateLayout(ClusterConfig config) throws IOException {
     SplitLayout layout = connection.updateLayout(config);
-    if (config.isSingleMachine() && !isCancelling && layout.pending().exists() && !layout.pending().equals(startedPlan)) {
+    if (config.isSingleMachine()
+        && !isCancelling
+        && layout.pending().exists()
+        && !layout.pending().equals(startedPlan)) {
       startedPlan = layout.pending();
-      BackgroundStarter.startUnsupervisedNodes(new Cluster(cluster.directory(), layout.getNodeConfig()), layout.listPendingNodes());
+      BackgroundStarter.startUnsupervisedNodes(
+          new Cluster(cluster.directory(), layout.getNodeConfig()), layout.listPendingNodes());
     }
     return layout;
   }

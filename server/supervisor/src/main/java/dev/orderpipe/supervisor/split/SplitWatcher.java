@@ -1,17 +1,17 @@
 package dev.orderpipe.supervisor.split;
 
-import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.node.split.SplitLayout;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
-import java.util.Collections;
+import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.support.CommandException;
-import java.time.Duration;
+import dev.orderpipe.supervisor.support.Polling;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.orderpipe.supervisor.support.Polling;
-import dev.orderpipe.node.split.SplitLayout;
 
 /** A supervisor's thread that keeps the splits in its cluster directory current. */
 public final class SplitWatcher {
@@ -37,7 +37,9 @@ public final class SplitWatcher {
 
   private void watchSplits(ClusterConfig initial) {
     ClusterConfig config = initial;
-    Duration interval = Collections.max(List.of(MIN_INTERVAL, INTERVAL_PER_HOST.multipliedBy(config.getHosts().size())));
+    Duration interval =
+        Collections.max(
+            List.of(MIN_INTERVAL, INTERVAL_PER_HOST.multipliedBy(config.getHosts().size())));
     String lastFailure = "";
     try (SplitConnection connection = new SplitConnection(directory)) {
       while (true) {
@@ -46,7 +48,9 @@ public final class SplitWatcher {
           config = layout.config();
           if (!layout.getNodeConfig().equals(nodeConfig)) {
             nodeConfig = layout.getNodeConfig();
-            LOG.info("The cluster has {} partitions{}", config.getPartitionCount(),
+            LOG.info(
+                "The cluster has {} partitions{}",
+                config.getPartitionCount(),
                 layout.pending().exists() ? ", and a pending split" : "");
           }
           lastFailure = "";

@@ -7,6 +7,7 @@ import dev.orderpipe.protocol.record.AccountStatus;
 import dev.orderpipe.protocol.record.AccountType;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.workload.RequestValues;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -163,6 +164,18 @@ public final class BrokerModel {
       }
     }
     return child;
+  }
+
+  /** Drops the accounts outside {@code range}, and keeps that half's share of the firm's budget. */
+  public void keepHalf(HashRange range, boolean isChild) {
+    BigInteger totalExposure = controls.firmExposure.getSum();
+    if (range.firstHash() != 0) {
+      splitOff(new HashRange(0, range.firstHash() - 1));
+    }
+    if (range.lastHash() != -1) {
+      splitOff(new HashRange(range.lastHash() + 1, -1));
+    }
+    controls.firmExposure.divideLimit(totalExposure, isChild);
   }
 
   public void changeDay(int newDay) {

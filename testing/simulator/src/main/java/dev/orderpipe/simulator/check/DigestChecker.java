@@ -14,11 +14,14 @@ final class DigestChecker {
     digests.addLong(0);
   }
 
-  void checkDigest(NodeId replica, long sequence, long digest) {
+  /** Returns whether no replica has reported {@code sequence} before. */
+  boolean checkDigest(NodeId replica, long sequence, long digest) {
     if (sequence == digests.size()) {
       digests.addLong(digest);
+      return true;
     } else if (sequence < digests.size() && digests.getLong((int) sequence) == digest) {
       comparisonCount++;
+      return false;
     } else {
       throw new CheckFailure(
           DigestChecker.class,

@@ -1,11 +1,14 @@
 package dev.orderpipe.simulator.check;
 
 import dev.orderpipe.consensus.LogListener;
+import dev.orderpipe.control.state.ControlRecordDecoder;
+import dev.orderpipe.control.state.SplitRecord;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.SlotReplacedDecoder;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import org.agrona.collections.LongArrayList;
@@ -22,10 +25,12 @@ public final class LogChecker {
   private final Set<Long> ledViews = new HashSet<>();
   private final int[] generations = new int[NodeId.COUNT];
   private final RequestChecker requests;
+  private final SplitHistory history;
   private int replacementCount;
   private long lastSequence;
 
-  LogChecker(RequestChecker requests) {
+  LogChecker(RequestChecker requests, SplitHistory history) {
+    this.history = history;
     this.requests = requests;
     digests.addLong(0);
   }
@@ -49,7 +54,7 @@ public final class LogChecker {
           throw createFailure(node + " delivered entry " + index + " instead of " + deliveredIndex);
         }
         if (index == digests.size()) {
-          appendEntry(digest, reader.wrap(payload, offset, length));
+          appendEntry(digest, payload, offset, length);
         }
         checkCommitted(node, index, digest);
         delegate.onEntry(index, view, digest, payload, offset, length);
@@ -109,7 +114,9 @@ public final class LogChecker {
     }
   }
 
-  private void appendEntry(long digest, BatchReader batch) {
+  private void appendEntry(long digest, Buffer payload, int offset, int length) {
+    BatchReader batch = reader.wrap(payload, offset, length);
+    long firstSequence = batch.getFirstSequence();
     digests.addLong(digest);
     while (batch.next()) {
       if (batch.getSequence() != ++lastSequence) {
@@ -122,6 +129,17 @@ public final class LogChecker {
         int nodeIndexOffset = batch.getBodyOffset() + SlotReplacedDecoder.nodeIndexEncodingOffset();
         generations[batch.getBuffer().getByte(nodeIndexOffset)] = ++replacementCount;
       }
+    }
+    if (history.isRecording()) {
+      batch.reset();
+      if (batch.next()
+          && batch.getSessionId() == Sessions.SEQUENCER
+          && ControlRecordDecoder.decodeRecord(batch) instanceof SplitRecord record) {
+        history.onSplitRecord(record, firstSequence);
+      }
+      Buffer copy = new Buffer(Arrays.copyOfRange(payload.byteArray(), offset, offset + length));
+      history.addEvent(
+          firstSequence, child -> child.getLogChecker().appendEntry(digest, copy, 0, length));
     }
   }
 

@@ -87,14 +87,9 @@ public final class ReplicaObserver implements ApplyObserver {
   public void onOutputWritten(BatchWriter output) {
     if (replica.role() == Role.RISK && !isTainted()) {
       invariantCheck.run();
-      checkers
-          .getRequestChecker()
-          .addRiskOutput(new BatchReader().wrap(output.getBuffer(), 0, output.getLength()));
     }
-    if (replica.role() == Role.REPLY && !isTainted()) {
-      checkers
-          .getFeedChecker()
-          .recordReplies(new BatchReader().wrap(output.getBuffer(), 0, output.getLength()));
+    if (replica.role() != Role.ORDER && !isTainted()) {
+      checkers.addOutput(replica.role(), output.getBuffer(), output.getLength());
     }
   }
 
@@ -103,7 +98,7 @@ public final class ReplicaObserver implements ApplyObserver {
   }
 
   private void checkDigest(long recordSequence, long digest) {
-    checkers.getDigestChecker(replica.role()).checkDigest(replica, recordSequence, digest);
+    checkers.checkDigest(replica, recordSequence, digest);
     checkers.getConfirmationChecker().recordApplied(replica, recordSequence);
   }
 }

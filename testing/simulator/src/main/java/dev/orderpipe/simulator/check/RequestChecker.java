@@ -4,9 +4,13 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.TradingDays;
+import dev.orderpipe.protocol.partition.HashRange;
+import dev.orderpipe.protocol.partition.SplitCommit;
 import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.CommandAccounts;
 import dev.orderpipe.protocol.record.EndOfDayDecoder;
 import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RecordValidator;
 import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.protocol.record.TradingDayChangedDecoder;
@@ -19,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +40,8 @@ public final class RequestChecker {
 
   private final Map<Reason, Long> reasonCounts = new EnumMap<>(Reason.class);
   private final RequestReader reader = new RequestReader();
-  private final ControlLog controls = new ControlLog();
+  private final RecordValidator validator = new RecordValidator();
+
   private final TradingChecker trading = new TradingChecker();
   private final CommandModel commands = new CommandModel(trading);
   private final QueryChecker queries = new QueryChecker(trading);
@@ -43,6 +49,8 @@ public final class RequestChecker {
   private final IdentityModel identities = new IdentityModel(dates, trading);
   private @Nullable FixChecker fixChecker;
   private int endOfDayCount;
+  private ControlLog controls = new ControlLog();
+  private HashRange range = HashRange.ALL;
 
   /** Returns the entries that the load's checker needs. */
   public ControlLog getControlLog() {
@@ -84,13 +92,38 @@ public final class RequestChecker {
             /* resubmitted= */ true);
   }
 
+  /**
+   * Makes this the checker of a child, whose replies through {@code forkSequence} may be pending.
+   */
+  void forkControlLog(ControlLog parent, long forkSequence) {
+    long knownSequence = controls.getKnownSequence();
+    controls = new ControlLog(parent, forkSequence);
+    controls.advanceKnownSequence(knownSequence);
+  }
+
   void setFixChecker(FixChecker checker) {
     fixChecker = checker;
   }
 
   /** Takes the next committed record. */
   public void addRecord(BatchReader record) {
-    pendingChecks.add(createCheck(record));
+    Consumer<Reply> check = createCheck(record);
+    long sequence = record.getSequence();
+    OptionalLong account = findAccount(record);
+    pendingChecks.add(
+        reply -> {
+          boolean isOwned = account.isEmpty() || range.containsAccount(account.getAsLong());
+          if (isOwned == (reply.reason() == Reason.WRONG_PARTITION)) {
+            throw new CheckFailure(
+                RequestChecker.class,
+                "sequence %d, of %s, got %s in the range %s"
+                    .formatted(sequence, account, reply.reason(), range));
+          } else if (isOwned) {
+            check.accept(reply);
+          } else {
+            reasonCounts.merge(reply.reason(), 1L, Long::sum);
+          }
+        });
   }
 
   /** Takes a correct risk replica's output, which precedes the replies. */
@@ -110,6 +143,22 @@ public final class RequestChecker {
       check.accept(new Reply(reason, originalSequence));
     }
     controls.advanceKnownSequence(sequence);
+  }
+
+  private OptionalLong findAccount(BatchReader record) {
+    RecordType type = record.getRecordType();
+    if (validator.validate(record) != Reason.OK) {
+      return OptionalLong.empty();
+    } else if (type.hasRequestId()) {
+      return OptionalLong.of(validator.getRequest().getAccount());
+    }
+    long account = CommandAccounts.findAccount(type, record.getBuffer(), record.getBodyOffset());
+    return account == CommandAccounts.NO_ACCOUNT ? OptionalLong.empty() : OptionalLong.of(account);
+  }
+
+  private void applySplit(SplitCommit commit) {
+    range = commit.getOwnedRange();
+    trading.getModel().keepHalf(range, commit.isChild());
   }
 
   private Consumer<Reply> createCheck(BatchReader record) {
@@ -138,6 +187,9 @@ public final class RequestChecker {
       int currentDay = days.currentDay();
       int latestDay = days.latestDay();
       return _ -> changeDays(sequence, currentDay, latestDay);
+    } else if (type == RecordType.SPLIT_COMMITTED && record.getSessionId() == Sessions.SEQUENCER) {
+      SplitCommit commit = SplitCommit.decodeRecord(record);
+      return _ -> applySplit(commit);
     } else if (type == RecordType.UNDATED_ID_LIMIT && record.getSessionId() == Sessions.SEQUENCER) {
       long limit =
           new UndatedIdLimitDecoder()

@@ -58,6 +58,10 @@ public record ClusterSpec(
     return createDefault(config, /* nodesPerCore= */ 1);
   }
 
+  public static ClusterSpec createDefault(ClusterConfig config) {
+    return createDefault(config, /* nodesPerCore= */ 1);
+  }
+
   public static ClusterSpec createWithSchedule(EndOfDaySchedule schedule) {
     return createDefault(createDefault().config().withEndOfDay(schedule), /* nodesPerCore= */ 1);
   }

@@ -67,7 +67,9 @@ public final class ProgressChecker {
     if (cluster.getCheckers().stream()
         .anyMatch(
             checkers ->
-                checkers.getDigestComparisonCount() < checkers.getLogChecker().getLastSequence())) {
+                checkers.getDigestComparisonCount()
+                    < checkers.getLogChecker().getLastSequence()
+                        - checkers.getHistory().getFirstOwnSequence())) {
       throw new CheckFailure(
           ProgressChecker.class, "fewer digests were compared than records logged");
     }

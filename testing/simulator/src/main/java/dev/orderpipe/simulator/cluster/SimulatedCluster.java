@@ -2,6 +2,7 @@ package dev.orderpipe.simulator.cluster;
 
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.control.state.SplitRecord;
 import dev.orderpipe.node.NodeIdentity;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
@@ -10,11 +11,14 @@ import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.Host;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.protocol.partition.Partitions;
+import dev.orderpipe.protocol.partition.SplitCommit;
+import dev.orderpipe.protocol.partition.SplitPlan;
 import dev.orderpipe.simulatedio.SimulatedCore;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.check.PartitionCheckers;
+import dev.orderpipe.simulator.check.SplitHistory;
+import dev.orderpipe.workload.check.ControlLog;
 import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.generator.Range;
 import dev.orderpipe.workload.history.Answer;
@@ -45,13 +49,16 @@ public final class SimulatedCluster {
   private final List<SimulatedHost> hosts = new ArrayList<>();
   private final ClusterSpec spec;
   private final Simulation simulation;
-  private final ClusterConfig config;
+  private final List<ControlLog> controls = new ArrayList<>();
   private final Key nodeKey;
   private final List<PartitionCheckers> checkers;
   private final Prober prober;
   private final SimulatedProcess loadProcess;
   private final LoadAgent load;
   private final List<IdReusingClient> idReusingClients = new ArrayList<>();
+
+  /** Has the splits that are committed at the first site. */
+  private ClusterConfig config;
 
   /** Formats the disks and starts all processes. The load begins once the cluster answers. */
   public SimulatedCluster(
@@ -61,7 +68,10 @@ public final class SimulatedCluster {
     LOG.info("{}\n{}\n{}", spec.settingsByPartition(), gatewaySettings, plan);
     config = spec.config();
     nodeKey = Key.generate(simulation.createRandom());
-    checkers = Stream.generate(PartitionCheckers::new).limit(config.getPartitionCount()).toList();
+    checkers =
+        new ArrayList<>(
+            Stream.generate(PartitionCheckers::new).limit(config.getPartitionCount()).toList());
+    checkers.forEach(partition -> controls.add(partition.getRequestChecker().getControlLog()));
     this.spec = spec;
     for (Host host : config.getHosts()) {
       hosts.add(new SimulatedHost(simulation, config, host.address(), nodeKey, this::createNode));
@@ -81,9 +91,7 @@ public final class SimulatedCluster {
             gatewaySettings,
             plan,
             spec.getLoadAccounts(),
-            checkers.stream()
-                .map(partition -> partition.getRequestChecker().getControlLog())
-                .toList(),
+            controls,
             this::findDecision);
     for (int partition = 0; partition < config.getPartitionCount(); partition++) {
       load.setMemoryLimit(partition, computeMemoryLimit(partition));
@@ -103,6 +111,26 @@ public final class SimulatedCluster {
     long capacity = spec.getSettings(partition, Role.RISK).replica().tableCapacity().getAsLong();
     long accountRows = config.accountCount() / config.getPartitionCount() + 100_000;
     return capacity == 0 ? Long.MAX_VALUE : capacity - 2 * Math.min(accountRows, capacity / 4);
+  }
+
+  /** Adds the checkers of each child at its parent's commit. It must precede the first entry. */
+  public void followSplits(SplitHistory.Listener listener) {
+    SplitHistory.Listener observer =
+        (record, sequence) -> {
+          if (record instanceof SplitRecord.SplitCommitted(SplitCommit commit)
+              && !commit.isChild()) {
+            SplitPlan plan = commit.plan();
+            config =
+                config.withSplit(
+                    commit.toSplit(sequence),
+                    config.createChildConfig(plan.findSite(config.getSiteId())));
+            checkers.add(checkers.get(plan.parent()).getHistory().getChild(plan.attempt()));
+            controls.add(checkers.getLast().getRequestChecker().getControlLog());
+            counts.countEvent("simulator_splits_total");
+          }
+          listener.onSplitRecord(record, sequence);
+        };
+    checkers.forEach(partition -> partition.getHistory().startRecording(observer));
   }
 
   public Simulation getSimulation() {
@@ -214,7 +242,7 @@ public final class SimulatedCluster {
 
   private @Nullable Answer findDecision(GeneratedRequest request, int tradingDay) {
     return checkers
-        .get(Partitions.getPartition(request.getAccount(), checkers.size()))
+        .get(config.getPartitionMap().getPartition(request.getAccount()))
         .getRequestChecker()
         .findDecision(request, tradingDay);
   }

@@ -41,6 +41,7 @@ public final class SimulatedSubscriber implements Agent, Worker.Job {
     this.partition = partition;
     process = cluster.getSimulation().createProcess("subscriber");
     worker = process.createWorker("feed", Environment.Priority.BACKGROUND);
+    lastSequence = Math.max(0, getCheckers().getHistory().getFirstOwnSequence() - 1);
     reader = createReader();
   }
 
@@ -102,6 +103,9 @@ public final class SimulatedSubscriber implements Agent, Worker.Job {
   }
 
   private List<InetSocketAddress> listAddresses() {
+    if (cluster.getGroup(partition, Role.SEQUENCER).isEmpty()) {
+      return cluster.getConfig().partitions().get(partition).nodeAddresses(); // A child.
+    }
     return Role.ALL.stream()
         .flatMap(role -> cluster.getGroup(partition, role).stream())
         .map(node -> node.getConfig().address())

@@ -33,7 +33,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The 12 nodes of a site with one partition. */
+/** The 12 nodes of one partition at one site. */
 public record SimulatedSite(ClusterConfig config, List<SiteNode> nodes) {
   private static final int BASE_PORT = 9100;
   private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(60);
@@ -42,9 +42,16 @@ public record SimulatedSite(ClusterConfig config, List<SiteNode> nodes) {
   public record Template(Simulation simulation, Key nodeKey, NodeSettings settings) {
     private SimulatedSite createSite(
         String name, ClusterConfig config, Function<NodeId, NodeHooks> hooks) {
+      return createPartition(name, config, 0, hooks);
+    }
+
+    /** Starts no node. */
+    public SimulatedSite createPartition(
+        String name, ClusterConfig config, int partition, Function<NodeId, NodeHooks> hooks) {
       return new SimulatedSite(
           config,
           config.getNodes().stream()
+              .filter(node -> node.partition() == partition)
               .map(
                   node ->
                       new SiteNode(
@@ -179,6 +186,11 @@ public record SimulatedSite(ClusterConfig config, List<SiteNode> nodes) {
                                 && status.available()
                                 && status.appliedSequence() >= sequence)
                     .isPresent());
+  }
+
+  public boolean hasCompleteRecords() {
+    return getGroup(Role.SEQUENCER).stream()
+        .allMatch(node -> node.getProcess().getMetrics().register("audit_complete").get() == 1);
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.cluster.Draws;
+import dev.orderpipe.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -33,6 +34,22 @@ public final class SiteFaults {
       Runnable powerLoss,
       Supplier<SimulatedDisk> dataDisk,
       Runnable start) {
+    public static List<Target> listTargets(SimulatedCluster cluster, int partition) {
+      return cluster.getNodes().stream()
+          .filter(node -> node.getConfig().partition() == partition)
+          .map(
+              node ->
+                  new Target(
+                      node.getConfig().id(),
+                      node.getName(),
+                      node::getProcess,
+                      () -> cluster.findLeader(partition).filter(node::equals).isPresent(),
+                      node::losePower,
+                      node::getDataDisk,
+                      node::startIfDown))
+          .toList();
+    }
+
     public static List<Target> listTargets(SimulatedSite site) {
       return site.nodes().stream()
           .map(

@@ -28,6 +28,7 @@ public final class SiteNode {
   private final SimulatedDisk proofDisk;
   private @Nullable SimulatedProcess process;
   private @Nullable Node node;
+  private boolean isRetired;
 
   SiteNode(
       Simulation simulation,
@@ -57,7 +58,7 @@ public final class SiteNode {
     return Objects.requireNonNull(process, "the node has started");
   }
 
-  SimulatedDisk getDataDisk() {
+  public SimulatedDisk getDataDisk() {
     return dataDisk;
   }
 
@@ -70,7 +71,7 @@ public final class SiteNode {
 
   /** Any exception of the node fails the simulation. */
   public void startIfDown() {
-    if (process == null || !process.isAlive()) {
+    if (!isRetired && (process == null || !process.isAlive())) {
       process = simulation.createProcess(name);
       try {
         node = Node.open(identity, settings, process, new NodeDisks(dataDisk, proofDisk), hooks);
@@ -79,6 +80,18 @@ public final class SiteNode {
       }
       process.start(node);
     }
+  }
+
+  /** Stops the node for good. */
+  public void retire() {
+    isRetired = true;
+    if (process != null) {
+      process.crash();
+    }
+  }
+
+  public boolean isRetired() {
+    return isRetired;
   }
 
   public void losePower() {

@@ -2,6 +2,7 @@ package dev.orderpipe.workload.replay;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -26,6 +27,7 @@ final class CsvReader {
   private int position;
   private long lineNumber;
   private long rowLineNumber;
+  private boolean endsWithinQuotes;
 
   /** {@code firstLineNumber} is that of the next line of {@code input}. */
   CsvReader(BufferedReader input, long firstLineNumber, char delimiter, boolean stripsPadding) {
@@ -66,6 +68,26 @@ final class CsvReader {
     return rowLineNumber;
   }
 
+  /** Returns the last line that was read. */
+  long getLineNumber() {
+    return lineNumber;
+  }
+
+  /** Returns whether {@link #readRow} has failed only because the text ended. */
+  boolean endsWithinQuotes() {
+    return endsWithinQuotes;
+  }
+
+  BufferedReader getInput() {
+    return input;
+  }
+
+  /** Returns a reader of {@code text} with the same format. */
+  CsvReader createPart(String text, long firstLineNumber) {
+    return new CsvReader(
+        new BufferedReader(new StringReader(text)), firstLineNumber, delimiter, stripsPadding);
+  }
+
   boolean spansLines() {
     return lineNumber > rowLineNumber;
   }
@@ -98,7 +120,9 @@ final class CsvReader {
     int end = line.indexOf(QUOTE, ++position);
     for (; end < 0; end = line.indexOf(QUOTE)) {
       quotedText.append(line, position, line.length()).append('\n');
-      if (quotedText.length() > MAX_QUOTED_LENGTH || !readLine()) {
+      boolean isTooLong = quotedText.length() > MAX_QUOTED_LENGTH;
+      if (isTooLong || !readLine()) {
+        endsWithinQuotes = !isTooLong;
         throw new MalformedFileException(rowLineNumber, "a quoted field lacks its closing quote");
       }
     }

@@ -5,8 +5,10 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.Reader;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
@@ -22,6 +24,7 @@ import java.util.stream.Stream;
 final class CsvTable {
   private static final List<String> INFORMATIONAL_COLUMNS =
       List.of("note", "notes", "comment", "comments", "remark", "remarks", "memo", "description");
+  private static final int READ_BUFFER_BYTES = 256 << 10;
   private static final char BYTE_ORDER_MARK = '\ufeff';
   private static final Pattern DELIMITER = Pattern.compile("[,;\t]");
   private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*\"");
@@ -34,6 +37,7 @@ final class CsvTable {
   /** These columns must be empty: a value, such as a multiplier, may change a row's meaning. */
   private final Map<Integer, String> unknownNamesByIndex = new TreeMap<>();
 
+  private final BitSet knownIndexes = new BitSet();
   private final List<Column> knownColumns;
   private final List<Column> requiredColumns;
   private final CsvReader rows;
@@ -69,6 +73,38 @@ final class CsvTable {
     columnCount = mapColumns(names.getCells(), ignoredColumns);
     rows = new CsvReader(reader, lineNumber + 1, delimiter, isPadded);
     cells = rows.getCells();
+  }
+
+  private CsvTable(CsvTable header, CsvReader rows) {
+    this.rows = rows;
+    indexesByColumn.putAll(header.indexesByColumn);
+    unknownNamesByIndex.putAll(header.unknownNamesByIndex);
+    knownIndexes.or(header.knownIndexes);
+    knownColumns = header.knownColumns;
+    requiredColumns = header.requiredColumns;
+    delimiter = header.delimiter;
+    columnCount = header.columnCount;
+    cells = rows.getCells();
+  }
+
+  /** Returns a cursor over {@code text}, which is a part of this file. Thread-safe. */
+  CsvTable createPart(String text, long firstLineNumber) {
+    return new CsvTable(this, rows.createPart(text, firstLineNumber));
+  }
+
+  /** Returns the text that this cursor has not read. */
+  Reader getInput() {
+    return rows.getInput();
+  }
+
+  /** Returns the last line that was read. */
+  long getLineNumber() {
+    return rows.getLineNumber();
+  }
+
+  /** See {@link CsvReader#endsWithinQuotes}. */
+  boolean endsWithinQuotes() {
+    return rows.endsWithinQuotes();
   }
 
   /** Returns false at the end of the file. */
@@ -108,8 +144,7 @@ final class CsvTable {
    * Returns whether no request field comes from the cell {@code offset} cells after {@code column}.
    */
   boolean isIgnored(Column column, int offset) {
-    return !indexesByColumn.containsValue(
-        Objects.requireNonNull(indexesByColumn.get(column)) + offset);
+    return !knownIndexes.get(Objects.requireNonNull(indexesByColumn.get(column)) + offset);
   }
 
   /**
@@ -152,7 +187,7 @@ final class CsvTable {
   }
 
   private static BufferedReader decodeText(InputStream input) throws IOException {
-    InputStream stream = new BufferedInputStream(input);
+    InputStream stream = new BufferedInputStream(input, READ_BUFFER_BYTES);
     stream.mark(2);
     int firstBytes = (stream.read() << Byte.SIZE) | stream.read();
     stream.reset();
@@ -238,6 +273,7 @@ final class CsvTable {
         throw createError(column, "missing; the header needs the columns " + requiredColumns);
       }
     }
+    indexesByColumn.values().forEach(knownIndexes::set);
     return names.size();
   }
 

@@ -32,6 +32,8 @@ public final class Replay implements AutoCloseable {
   /** Sending pauses this many rows after the oldest one without a result. */
   private static final int MAX_WINDOW = 1 << 22;
 
+  private static final int RELEASE_INTERVAL = 1024;
+
   /** Before a file of this length, the sender compiles its own request path. */
   public static final long MIN_WARM_UP_ROWS = 200_000;
 
@@ -160,10 +162,13 @@ public final class Replay implements AutoCloseable {
         loop.awaitMoreAnswers();
       }
       history.readAnswer(number, answer);
-      row.decodeFrom(rows.readNext());
+      row.decodeResultFields(rows.readNext());
       writer.writeResult(row, answer.getPartition(), answer);
       counts.countAnswer(answer);
-      history.releaseNumbers(number + 1);
+      // The sender reads the released count for every submission.
+      if (number % RELEASE_INTERVAL == 0) {
+        history.releaseNumbers(number + 1);
+      }
     }
   }
 }

@@ -3,7 +3,6 @@ package dev.orderpipe.workload.replay;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -36,9 +35,10 @@ public final class RequestFile implements Closeable {
       boolean hasExactIds,
       LongConsumer progress)
       throws IOException {
-    RowParser parser =
-        new RowParser(
+    ParallelRowParser parser =
+        new ParallelRowParser(
             new CsvTable(input, Column.OF_REQUESTS, RowParser.REQUIRED_COLUMNS, ignoredColumns),
+            ParallelRowParser.CHUNK_LENGTH,
             gatewayCount,
             hasExactIds);
     RequestFile file = new RequestFile();
@@ -73,15 +73,15 @@ public final class RequestFile implements Closeable {
     spool.close();
   }
 
-  private void spoolRows(RowParser parser, LongConsumer progress) throws IOException {
-    RequestRow row = new RequestRow();
-    ByteBuffer encoded = ByteBuffer.allocate(SortedSpool.MAX_RECORD_BYTES);
-    while (parser.parseNextRow(row)) {
-      spool.appendRecord(row.timeMicros, row.encodeTo(encoded));
-      gatewayIds.set(row.gatewayId);
-      if (++rowCount % PROGRESS_INTERVAL_ROWS == 0) {
-        progress.accept(rowCount);
-      }
-    }
+  private void spoolRows(ParallelRowParser parser, LongConsumer progress) throws IOException {
+    parser.parseRows(
+        (timeMicros, gatewayId, row) -> {
+          RequestRow.putRowNumber(row, ++rowCount);
+          spool.appendRecord(timeMicros, row);
+          gatewayIds.set(gatewayId);
+          if (rowCount % PROGRESS_INTERVAL_ROWS == 0) {
+            progress.accept(rowCount);
+          }
+        });
   }
 }

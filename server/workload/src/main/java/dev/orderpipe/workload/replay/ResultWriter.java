@@ -1,5 +1,6 @@
 package dev.orderpipe.workload.replay;
 
+import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.workload.history.Answer;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -15,7 +16,21 @@ final class ResultWriter implements Closeable {
       "row,outcome,reason,partition,sequence,duplicate,latency_us,trading_day\n";
   private static final int BUFFER_BYTES = 64 << 10;
 
-  private final StringBuilder line = new StringBuilder();
+  private static final int MAX_DIGITS = 20;
+
+  /** By the code of a reason: its outcome and its name, between commas. */
+  private static final byte[][] REASON_FIELDS = new byte[Byte.MAX_VALUE][];
+
+  private static final byte[] DUPLICATE_FIELD = toBytes(",true,");
+  private static final byte[] ORIGINAL_FIELD = toBytes(",false,");
+
+  static {
+    for (Reason reason : Reason.values()) {
+      REASON_FIELDS[reason.code()] = toBytes("," + reason.outcome() + "," + reason + ",");
+    }
+  }
+
+  private final byte[] digits = new byte[MAX_DIGITS];
   private final ByteBuffer lineBytes = ByteBuffer.allocate(SortedSpool.MAX_RECORD_BYTES);
   private final OutputStream output;
 
@@ -30,10 +45,7 @@ final class ResultWriter implements Closeable {
 
   void writeResult(RequestRow row, int partition, Answer answer) throws IOException {
     formatLine(row, partition, answer);
-    lineBytes.clear();
-    for (int index = 0; index < line.length(); index++) {
-      lineBytes.put((byte) line.charAt(index));
-    }
+
     if (spool == null) {
       writeLine(lineBytes.flip());
     } else {
@@ -60,17 +72,33 @@ final class ResultWriter implements Closeable {
   }
 
   private void formatLine(RequestRow row, int partition, Answer answer) {
-    line.setLength(0);
-    line.append(row.rowNumber).append(',');
-    line.append(answer.getReason().outcome()).append(',');
-    line.append(answer.getReason()).append(',');
-    line.append(partition).append(',');
-    if (answer.getReason().outcome().isDecision()) {
-      line.append(answer.getSequence());
+    Reason reason = answer.getReason();
+    lineBytes.clear();
+    putNumber(row.rowNumber).put(REASON_FIELDS[reason.code()]);
+    putNumber(partition).put((byte) ',');
+    if (reason.outcome().isDecision()) {
+      putNumber(answer.getSequence());
     }
-    line.append(',').append(answer.isDuplicate());
-    line.append(',').append(answer.getTimeNs() / 1000 - row.timeMicros);
-    line.append(',').append(row.tradingDay).append('\n');
+    lineBytes.put(answer.isDuplicate() ? DUPLICATE_FIELD : ORIGINAL_FIELD);
+    putNumber(answer.getTimeNs() / 1000 - row.timeMicros).put((byte) ',');
+    putNumber(row.tradingDay).put((byte) '\n');
+  }
+
+  private ByteBuffer putNumber(long value) {
+    int start = digits.length;
+    long rest = Math.abs(value);
+    do {
+      digits[--start] = (byte) ('0' + rest % 10);
+      rest /= 10;
+    } while (rest != 0);
+    if (value < 0) {
+      digits[--start] = '-';
+    }
+    return lineBytes.put(digits, start, digits.length - start);
+  }
+
+  private static byte[] toBytes(String text) {
+    return text.getBytes(StandardCharsets.US_ASCII);
   }
 
   private void writeLine(ByteBuffer bytes) throws IOException {

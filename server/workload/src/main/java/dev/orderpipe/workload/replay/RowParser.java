@@ -18,7 +18,6 @@ final class RowParser {
   private final int gatewayCount;
   private final SplitNumberCheck splitNumberCheck;
   private final RequestRow scratchRow = new RequestRow();
-  private long rowCount;
 
   RowParser(CsvTable table, int gatewayCount, boolean hasExactIds) {
     this.table = table;
@@ -28,12 +27,12 @@ final class RowParser {
     splitNumberCheck = new SplitNumberCheck(table, NUMERIC_COLUMNS, this::isValidRow);
   }
 
-  /** Returns false at the end of the file. */
+  /** Sets all fields of {@code row} but its number. Returns false at the end of the file. */
   boolean parseNextRow(RequestRow row) throws IOException {
     if (!table.moveToNextRow()) {
       return false;
     }
-    row.rowNumber = ++rowCount;
+
     parseCells(row);
     scratchRow.type = row.type;
     splitNumberCheck.checkRow();

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SplitNumberCheck {
   private static final int MAX_PART_COUNT = 7;
+  private static final int GROUP_LENGTH = 3;
   private static final Pattern GROUPED_NUMBER =
       Pattern.compile("[+-]?[0-9]{1,3}(,[0-9]{3})+(\\.[0-9]+)?");
   private static final Pattern DECIMAL_COMMA_NUMBER =
@@ -36,7 +37,7 @@ final class SplitNumberCheck {
       String text = table.getUnquotedPart(column, 0).strip();
       for (int partCount = 2; !text.isEmpty() && partCount <= MAX_PART_COUNT; partCount++) {
         String part = table.getUnquotedPart(column, partCount - 1).stripTrailing();
-        if (part.isEmpty() || !Character.isDigit(part.charAt(0))) {
+        if (!mayContinueNumber(part, column, partCount)) {
           break;
         }
         text += "," + CURRENCY_SUFFIX.matcher(part).replaceFirst("");
@@ -51,6 +52,16 @@ final class SplitNumberCheck {
         }
       }
     }
+  }
+
+  /** Spares most rows the regular expressions, which take longer than all other parsing. */
+  private boolean mayContinueNumber(String part, Column column, int partCount) {
+    int digitCount = 0;
+    while (digitCount < part.length() && Character.isDigit(part.charAt(digitCount))) {
+      digitCount++;
+    }
+    return digitCount == GROUP_LENGTH
+        || (digitCount > 0 && (table.hasSurplusCell() || table.isIgnored(column, partCount - 1)));
   }
 
   /**

@@ -32,6 +32,14 @@ final class SpoolReader {
 
   /** Returns the record with the lowest remaining key. It is valid until the next call. */
   ByteBuffer readNext() throws IOException {
+    if (runs.size() == 1) {
+      Run only = runs.element();
+      only.copyRecordTo(content);
+      if (!only.bufferNextRecord()) {
+        runs.clear();
+      }
+      return content;
+    }
     Run run = runs.remove();
     run.copyRecordTo(content);
     addUnlessEmpty(run);

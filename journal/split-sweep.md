@@ -4,8 +4,8 @@
 firm's limit, although no record may take time in proportion to the state.
 
 `SplitSweeper` makes five passes: it empties the moved accounts, removes their stale orders, and then their account, group and control rows. A step follows every 64th
-record, and reads up to 512 rows or removes up to 32. The split itself takes 32 steps, which finishes a partition of about 200 accounts. An idle partition takes no step,
-so `forEachAccount` and the list of controls filter by the range, while the gauges and the limits of the tables count the moved rows until `risk_split_sweep_active` is 0.
+record, and reads up to 512 rows or removes up to 32. The split itself takes 32 steps, which finishes a partition of about 200 accounts. A query of the controls takes 8.
+An idle partition takes no step, so `forEachAccount` and the list of controls filter by the range, while the gauges and the limits of the tables count the moved rows until `risk_split_sweep_active` is 0.
 
 ## The budget
 

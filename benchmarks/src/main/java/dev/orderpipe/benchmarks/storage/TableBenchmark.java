@@ -69,7 +69,7 @@ public final class TableBenchmark implements Agent {
     List<StoredFile> snapshot = List.of();
     for (int percent : CHANGED_PERCENTS) {
       for (int i = 0; i < rowCount / 100 * percent; i++) {
-        table.removeRow(table.getRowAt(random.nextInt(rowCount)));
+        table.removeRow(random.nextInt(rowCount));
         insertRow();
       }
       long startNs = System.nanoTime();

@@ -13,7 +13,13 @@ public final class Invariants {
   /** Also reports the two compared values, without allocating while {@code condition} holds. */
   public static void check(boolean condition, String invariant, long left, long right) {
     if (!condition) {
-      check(false, invariant + " (" + left + ", " + right + ")");
+      throw createViolation(invariant, left, right);
     }
+  }
+
+  /** Keeps the code that {@link #check} adds to its callers short. */
+  private static IllegalStateException createViolation(String invariant, long left, long right) {
+    return new IllegalStateException(
+        "invariant violated: " + invariant + " (" + left + ", " + right + ")");
   }
 }

@@ -58,6 +58,18 @@ public final class BatchReader {
     return true;
   }
 
+  /**
+   * Moves to a later record of the current run, or to the first one of the next run.
+   *
+   * @param offset where the record before it ends
+   */
+  public void skipToRecord(int offset, long recordSequence) {
+    indexInRun += (int) (recordSequence - 1 - sequence);
+    sequence = recordSequence - 1;
+    recordEnd = offset;
+    next();
+  }
+
   /** Moves to the last record of the current run, faster than {@link #next} would. */
   public void skipToLastInRun() {
     int skippedCount = runRecordCount - 1 - indexInRun;
@@ -112,6 +124,10 @@ public final class BatchReader {
     return indexInRun == runRecordCount - 1;
   }
 
+  public int getRunRecordCount() {
+    return runRecordCount;
+  }
+
   public int getSessionId() {
     return sessionId;
   }
@@ -163,6 +179,15 @@ public final class BatchReader {
 
   public Buffer getBuffer() {
     return buffer;
+  }
+
+  /** Returns the offset of the first run. */
+  public int getRunsOffset() {
+    return payloadOffset + BatchLayout.HEADER_BYTES;
+  }
+
+  public int getPayloadEnd() {
+    return payloadEnd;
   }
 
   public int getBodyOffset() {

@@ -1,16 +1,14 @@
 package dev.orderpipe.protocol.record;
 
-import static dev.orderpipe.protocol.ByteArrays.getLongBefore;
-
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.ByteArrays;
 import dev.orderpipe.protocol.Limits;
 import java.util.Arrays;
 
 /**
- * The codec of a new request that the order stage forwards to the risk stage: {@link
- * RecordType#NEW_ORDER} and the other {@code NEW_} types. An instance holds the fields that it read
- * last. All types share one layout, so decoding does not branch on the type:
+ * The layout and the encoder of a new request that the order stage forwards to the risk stage:
+ * {@link RecordType#NEW_ORDER} and the other {@code NEW_} types. The risk stage has the decoder.
+ * All types share one layout, so decoding does not branch on the type:
  *
  * <pre>
  * descriptor     2 bytes   the lengths of the three numbers, the side, and flags
@@ -25,13 +23,13 @@ import java.util.Arrays;
  * variant        1 byte    only with HAS_EXTENSION, which a replace always has
  * </pre>
  */
-public class ForwardedRequest {
+public final class ForwardedRequest {
   public static final int SYMBOL_WORD_COUNT = Limits.MAX_SYMBOL_LENGTH / Long.BYTES;
 
-  private static final int DAY_OFFSET = 2;
-  private static final int KEY_OFFSET = 4;
-  private static final int KEY_BYTES = 12;
-  private static final int OWN_IDENTITY_BYTES = KEY_BYTES + Short.BYTES;
+  public static final int DAY_OFFSET = 2;
+  public static final int KEY_OFFSET = 4;
+  public static final int KEY_BYTES = 12;
+  public static final int OWN_IDENTITY_BYTES = KEY_BYTES + Short.BYTES;
 
   // The longest bodies.
   static final int MAX_TRANSFER_BYTES = KEY_OFFSET + 2 * Long.BYTES;
@@ -42,14 +40,14 @@ public class ForwardedRequest {
   static final int MAX_REPLACE_BYTES = MAX_ORDER_BYTES + OWN_IDENTITY_BYTES;
 
   // The descriptor. A length code is the number of bytes, except that 7 stands for 8.
-  private static final int LENGTH_BITS = 3;
-  private static final int LENGTH_MASK = 7;
-  private static final int SIDE_SHIFT = 3 * LENGTH_BITS;
-  private static final int SIDE_MASK = 3;
-  private static final int IS_PERMANENT = 1 << 11;
-  private static final int HAS_CLIENT = 1 << 12;
-  private static final int IS_ORDER_DAY = 1 << 13;
-  private static final int HAS_EXTENSION = 1 << 14;
+  public static final int LENGTH_BITS = 3;
+  public static final int LENGTH_MASK = 7;
+  public static final int SIDE_SHIFT = 3 * LENGTH_BITS;
+  public static final int SIDE_MASK = 3;
+  public static final int IS_PERMANENT = 1 << 11;
+  public static final int HAS_CLIENT = 1 << 12;
+  public static final int IS_ORDER_DAY = 1 << 13;
+  public static final int HAS_EXTENSION = 1 << 14;
 
   // The codes of the types. Those with an order key come first.
   public static final int ORDER_CODE = 60;
@@ -70,23 +68,7 @@ public class ForwardedRequest {
   public static final int SET_POSITION_CODE = 77;
   private static final int END_CODE = 80;
 
-  /** With the epoch day in its upper half. */
-  private int descriptor;
-
-  private long keyHigh;
-  private int keyLow;
-  private long account;
-  private long quantity;
-  private long priceOrAmount;
-  private long clientHash;
-  private int variant;
-  private boolean isReplace;
-  private long ownKeyHigh;
-  private int ownKeyLow;
-  private int ownEpochDay;
-  private int symbolLength;
-  private long firstSymbolWord;
-  private final long[] longSymbolWords = new long[SYMBOL_WORD_COUNT];
+  private ForwardedRequest() {}
 
   /**
    * Appends a record of one of the {@code NEW_} types. An absent field is 0. It overwrites up to 12
@@ -197,141 +179,6 @@ public class ForwardedRequest {
     Arrays.fill(bytes, offset, offset + decodeLength(bytes[input.getBodyOffset()]), (byte) 0);
   }
 
-  /** Decodes the forwarded request that {@code input} is on. */
-  public ForwardedRequest read(BatchReader input) {
-    byte[] source = input.getBuffer().byteArray();
-    int bodyOffset = input.getBodyOffset();
-    int endOffset = bodyOffset + input.getBodyLength();
-    int header = ByteArrays.getInt(source, bodyOffset);
-    descriptor = header;
-    int keyOffset = getKeyOffset(input.getType(), bodyOffset);
-    keyHigh = ByteArrays.getLong(source, keyOffset);
-    keyLow = ByteArrays.getInt(source, keyOffset + Long.BYTES);
-    int length = decodeLength(header);
-    int offset = keyOffset + KEY_BYTES + length;
-    account = getLongBefore(source, offset, length);
-    length = decodeLength(header >>> LENGTH_BITS);
-    offset += length;
-    quantity = getLongBefore(source, offset, length);
-    length = decodeLength(header >>> (2 * LENGTH_BITS));
-    offset += length;
-    priceOrAmount = getLongBefore(source, offset, length);
-    clientHash = 0;
-    if ((header & HAS_CLIENT) != 0) {
-      clientHash = ByteArrays.getLong(source, offset);
-      offset += Long.BYTES;
-    }
-    variant = 0;
-    isReplace = false;
-    if ((header & HAS_EXTENSION) != 0) {
-      endOffset = readExtension(source, endOffset, input.getType());
-    }
-    symbolLength = endOffset - offset;
-    if (symbolLength <= Long.BYTES) {
-      firstSymbolWord = getLongBefore(source, endOffset, symbolLength);
-    } else {
-      readLongSymbol(source, offset);
-    }
-    return this;
-  }
-
-  public long getAccount() {
-    return account;
-  }
-
-  public long getKeyHigh() {
-    return keyHigh;
-  }
-
-  public int getKeyLow() {
-    return keyLow;
-  }
-
-  public int getEpochDay() {
-    return descriptor >>> (DAY_OFFSET * Byte.SIZE);
-  }
-
-  public boolean isOrderDay() {
-    return (descriptor & IS_ORDER_DAY) != 0;
-  }
-
-  public boolean isPermanent() {
-    return (descriptor & IS_PERMANENT) != 0;
-  }
-
-  public long getQuantity() {
-    return quantity;
-  }
-
-  public long getPriceOrAmount() {
-    return priceOrAmount;
-  }
-
-  /** Returns the code of the {@link Side}, or 0. */
-  public int getSideCode() {
-    return (descriptor >>> SIDE_SHIFT) & SIDE_MASK;
-  }
-
-  public long getClientHash() {
-    return clientHash;
-  }
-
-  public boolean isReplace() {
-    return isReplace;
-  }
-
-  /** See {@link RequestVariants}. */
-  public int getVariant() {
-    return variant;
-  }
-
-  /** With {@link #getOwnKeyLow}, the key of a replace's own ID. Arbitrary for another type. */
-  public long getOwnKeyHigh() {
-    return ownKeyHigh;
-  }
-
-  public int getOwnKeyLow() {
-    return ownKeyLow;
-  }
-
-  /** Returns the date with which a replace was sent, or 0. Arbitrary for another type. */
-  public int getOwnEpochDay() {
-    return ownEpochDay;
-  }
-
-  public int getSymbolLength() {
-    return symbolLength;
-  }
-
-  /** Returns 8 characters of the symbol, little-endian and padded with zeros. */
-  public long getSymbolWord(int index) {
-    if (symbolLength > Long.BYTES) {
-      return longSymbolWords[index];
-    }
-    return index == 0 ? firstSymbolWord : 0;
-  }
-
-  /** Returns the extension's offset. */
-  private int readExtension(byte[] source, int endOffset, int typeCode) {
-    variant = source[endOffset - 1];
-    isReplace = typeCode == REPLACE_CODE;
-    if (!isReplace) {
-      return endOffset - 1;
-    }
-    int offset = endOffset - 1 - OWN_IDENTITY_BYTES;
-    ownKeyHigh = ByteArrays.getLong(source, offset);
-    ownKeyLow = ByteArrays.getInt(source, offset + Long.BYTES);
-    ownEpochDay = (char) ByteArrays.getShort(source, offset + KEY_BYTES);
-    return offset;
-  }
-
-  private void readLongSymbol(byte[] source, int offset) {
-    for (int i = 0; i < SYMBOL_WORD_COUNT; i++) {
-      int end = Math.min((i + 1) * Long.BYTES, symbolLength);
-      longSymbolWords[i] = getLongBefore(source, offset + end, Math.max(0, end - i * Long.BYTES));
-    }
-  }
-
   /** One word is faster than an array copy. The bytes after the symbol are arbitrary. */
   private static void copySymbol(
       byte[] source, int sourceOffset, int length, byte[] target, int targetOffset) {
@@ -342,13 +189,9 @@ public class ForwardedRequest {
     }
   }
 
-  private static int getAccountOffset(int typeCode, int bodyOffset) {
+  /** Returns the offset of the account, which follows the key if the type has one. */
+  public static int getAccountOffset(int typeCode, int bodyOffset) {
     return bodyOffset + KEY_OFFSET + (KEY_BYTES & ((typeCode - DEPOSIT_CODE) >> 31));
-  }
-
-  /** For a type without a key it returns an earlier offset, which still is inside the batch. */
-  private static int getKeyOffset(int typeCode, int bodyOffset) {
-    return getAccountOffset(typeCode, bodyOffset) - KEY_BYTES;
   }
 
   /** Uses the exponent of a double, because C1 has no instruction for the leading zeros. */
@@ -359,7 +202,7 @@ public class ForwardedRequest {
   }
 
   /** Decodes the length code in the lowest bits of {@code bits}. */
-  private static int decodeLength(int bits) {
+  public static int decodeLength(int bits) {
     int code = bits & LENGTH_MASK;
     return code + ((code + 1) >>> LENGTH_BITS);
   }

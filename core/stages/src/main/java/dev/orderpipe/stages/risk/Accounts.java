@@ -127,9 +127,7 @@ final class Accounts extends RowCursor {
 
   /** Returns the row of {@code account} if it is cached, and else {@link LongTable#ABSENT}. */
   int getCachedRow(long account) {
-    // Account 0 never has a row. A branch would be mispredicted if only some accounts are cached.
-    long isCachedMask = ~account & (account - CACHED_ACCOUNT_COUNT);
-    return cachedRows[(int) (account & (isCachedMask >> (Long.SIZE - 1)))] - 1;
+    return account >= 0 && account < CACHED_ACCOUNT_COUNT ? cachedRows[(int) account] - 1 : ABSENT;
   }
 
   boolean hasRow(long account) {

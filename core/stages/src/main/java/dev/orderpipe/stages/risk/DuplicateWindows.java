@@ -1,7 +1,5 @@
 package dev.orderpipe.stages.risk;
 
-import dev.orderpipe.protocol.BatchDigest;
-import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowCursor;
 
@@ -32,11 +30,12 @@ final class DuplicateWindows extends RowCursor {
   }
 
   /** {@code symbolKey} is from {@link Instruments#toRowKey}. The result is odd. */
-  static long hashValues(ForwardedRequest order, long symbolKey, int sideCode) {
-    long first = BatchDigest.HASHER.hashLongLongLongToLong(order.getAccount(), symbolKey, sideCode);
-    return BatchDigest.HASHER.hashLongLongLongToLong(
-            first, order.getQuantity(), order.getPriceOrAmount())
-        | 1;
+  static long hashValues(PlannedRequest order, long symbolKey, int sideCode) {
+    long hash =
+        mixWord(
+            mixWord(mixWord(mixWord(0, sideCode), order.getAccount()), symbolKey),
+            order.getQuantity());
+    return mixWord(hash, order.getPriceOrAmount()) | 1;
   }
 
   int getCount() {
@@ -58,12 +57,15 @@ final class DuplicateWindows extends RowCursor {
     WINDOW.countOrder(this, nowMicros);
   }
 
-  /** Stores the keys that the next {@code count} new windows probably remove. */
-  void listOldKeys(long[] keys, int count) {
-    int ordinal = (int) reuseOrdinal.get();
-    for (int i = 0; i < count; i++, ordinal++) {
-      keys[i] = ordinal < table.getRowCount() ? table.getValue(ordinal, 0) : 0;
-    }
+  /** Loads the groups from which the next {@code count} new windows probably remove a key. */
+  long loadOldestGroups(int count) {
+    return table.loadGroupsOfRows((int) reuseOrdinal.get(), count);
+  }
+
+  /** A bijection of each argument. A client can only craft collisions within its own account. */
+  private static long mixWord(long hash, long word) {
+    long product = (hash ^ word) * 0x9E37_79B9_7F4A_7C15L;
+    return product ^ (product >>> Integer.SIZE);
   }
 
   private void beginWindow(long nowMicros) {

@@ -3,7 +3,6 @@ package dev.orderpipe.stages.risk;
 import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
 import dev.orderpipe.protocol.record.CancelDecisions;
-import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowCursor;
 
@@ -80,14 +79,14 @@ final class FillTotals {
   }
 
   /** A total of values has the form of a price and no multiplier, so that it gives the average. */
-  static long addValue(long total, ForwardedRequest fill) {
+  static long addValue(long total, PlannedRequest fill) {
     long value = computeValue(fill);
     return total == UNKNOWN || value == UNKNOWN
         ? UNKNOWN
         : toTotal(Decimals.addPrices(total, value));
   }
 
-  static long subtractValue(long total, ForwardedRequest bust) {
+  static long subtractValue(long total, PlannedRequest bust) {
     long value = computeValue(bust);
     return total == UNKNOWN || value == UNKNOWN
         ? UNKNOWN
@@ -113,7 +112,7 @@ final class FillTotals {
   }
 
   /** Returns false if {@code event} has another symbol or direction than the selected order. */
-  boolean matchesInstrument(ForwardedRequest event) {
+  boolean matchesInstrument(PlannedRequest event) {
     int stored = (int) cursor.getValue(ORIGIN);
     int tag = encodeInstrumentTag(Instruments.toRowKey(event), event.getSideCode());
     return matchesPart(stored & SYMBOL_MASK, tag & SYMBOL_MASK)
@@ -125,6 +124,13 @@ final class FillTotals {
     newRow[KEY_HIGH] = rowKey;
     newRow[KEY_LOW_AND_DAY] = (Integer.toUnsignedLong(keyLow) << Short.SIZE) | epochDay;
     cursor.moveTo(table.findRow(rowKey, newRow[KEY_LOW_AND_DAY]));
+  }
+
+  /** Loads the groups from which the next {@code count} new rows would evict a key. */
+  long loadOldestGroups(int count) {
+    return table.size() < settings.getMaxFillTotals()
+        ? 0
+        : table.loadGroupsOfRows((int) settings.evictionOrdinal.get(), count);
   }
 
   /** Replaces any totals of the selected order, which can only be of fills that preceded it. */
@@ -142,7 +148,7 @@ final class FillTotals {
     settings.dayFillTotalCount.add(1);
   }
 
-  void addLateFill(ForwardedRequest fill, long sequence) {
+  void addLateFill(PlannedRequest fill, long sequence) {
     if (cursor.isAbsent()) {
       storeTotals(Origin.LATE_FILL, 0, 0, 0, sequence);
     }
@@ -151,7 +157,7 @@ final class FillTotals {
     copyToOtherNames();
   }
 
-  void subtractBust(ForwardedRequest bust) {
+  void subtractBust(PlannedRequest bust) {
     if (!cursor.isAbsent()) {
       cursor.setValue(QUANTITY, subtractQuantity(getQuantity(), bust.getQuantity()));
       cursor.setValue(VALUE, getQuantity() == 0 ? 0 : subtractValue(getValue(), bust));
@@ -234,7 +240,7 @@ final class FillTotals {
     return first == 0 || second == 0 || first == second;
   }
 
-  private static long computeValue(ForwardedRequest event) {
+  private static long computeValue(PlannedRequest event) {
     return toTotal(Decimals.multiplyPrice(event.getPriceOrAmount(), event.getQuantity()));
   }
 

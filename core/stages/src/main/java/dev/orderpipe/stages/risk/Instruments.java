@@ -56,7 +56,7 @@ final class Instruments extends RowCursor {
     return second == 0 ? first : first ^ hashSuffix(second, third);
   }
 
-  static long toRowKey(ForwardedRequest request) {
+  static long toRowKey(PlannedRequest request) {
     return toRowKey(request.getSymbolWord(0), request.getSymbolWord(1), request.getSymbolWord(2));
   }
 

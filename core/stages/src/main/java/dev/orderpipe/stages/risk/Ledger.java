@@ -6,7 +6,6 @@ import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.AccountStatus;
 import dev.orderpipe.protocol.record.AccountType;
-import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.protocol.record.Side;
 
 /** Decides the transfers, loads and changes of the account that is selected in {@link Accounts}. */
@@ -24,7 +23,7 @@ final class Ledger {
   }
 
   /** Is the only request whose account need not exist. */
-  Reason decideOpenAccount(ForwardedRequest request, boolean exists) {
+  Reason decideOpenAccount(PlannedRequest request, boolean exists) {
     long account = request.getAccount();
     if (!exists && !(AccountIds.isNamed(account) && settings.isInPartition(account))) {
       return Reason.UNKNOWN_ACCOUNT;
@@ -110,7 +109,7 @@ final class Ledger {
   }
 
   /** The result is negative for an overflow. */
-  private long computeCollateral(ForwardedRequest load, long millionths) {
+  private long computeCollateral(PlannedRequest load, long millionths) {
     return position.getQuantity() != 0
         ? position.computeCollateralShare(millionths)
         : 2

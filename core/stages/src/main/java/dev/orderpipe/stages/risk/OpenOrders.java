@@ -8,7 +8,6 @@ import static dev.orderpipe.stages.table.LongTable.ABSENT;
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.protocol.OrderValues;
 import dev.orderpipe.protocol.Quantities;
-import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.stages.risk.FillTotals.Origin;
 import dev.orderpipe.stages.table.LongTable;
@@ -127,7 +126,7 @@ final class OpenOrders extends OrderRows {
   }
 
   /** Returns whether {@code request} has the order's symbol and direction, or omits them. */
-  boolean matchesRequest(ForwardedRequest request) {
+  boolean matchesRequest(PlannedRequest request) {
     int sideCode = request.getSideCode();
     return (sideCode | request.getSymbolLength()) == 0
         || hasFlag(IS_NOTIONAL)
@@ -220,7 +219,7 @@ final class OpenOrders extends OrderRows {
   }
 
   /** The order has no pending replace yet. */
-  void addPendingReplace(ForwardedRequest replace, long openQuantity, long unitValue) {
+  void addPendingReplace(PlannedRequest replace, long openQuantity, long unitValue) {
     addOrderToSums(-1);
     replaces.addReplace(replace, this, openQuantity, unitValue);
     setReplaceRow(replaces.getRow());
@@ -345,7 +344,7 @@ final class OpenOrders extends OrderRows {
     return sequence < accountCloseSequence || expiry.isClosedAfter(sequence, getInitialLifetime());
   }
 
-  private boolean matchesSymbol(ForwardedRequest request) {
+  private boolean matchesSymbol(PlannedRequest request) {
     if (request.getSymbolLength() == 0) {
       return true;
     }

@@ -28,6 +28,7 @@ final class OrderChecks {
   private final DuplicateWindows duplicates;
   private final Setting listedCount;
   private long nowMicros;
+  private int sessionId;
 
   // The results of checkControls.
   private long unitValue;
@@ -48,6 +49,10 @@ final class OrderChecks {
     this.nowMicros = nowMicros;
   }
 
+  void setSessionId(int sessionId) {
+    this.sessionId = sessionId;
+  }
+
   /** Makes the checks through 14. The request's price is 0 for a market order. */
   Reason checkControls(PlannedRequest request, int sideCode, boolean isCovering) {
     if (!accounts.isActive() && !isAllowedByStatus(sideCode, isCovering)) {
@@ -58,7 +63,7 @@ final class OrderChecks {
     hasClientRow = clients.selectClient(request.getClientHash());
     boolean hasLimits = !controls.isEmpty();
     if ((hasClientRow && clients.isKilled())
-        || (hasLimits && controls.selectAccount(request.getAccount(), request.sessionId))) {
+        || (hasLimits && controls.selectAccount(request.getAccount(), sessionId))) {
       return Reason.KILL_SWITCH;
     }
     unitValue = request.getPriceOrAmount();

@@ -216,6 +216,12 @@ class OrderRows extends RowCursor {
     setValue(FILLED_VALUE, quantity == 0 ? 0 : value);
   }
 
+  /** Returns 1 if its closing stores fill totals, and else 0, without a branch to mispredict. */
+  final int countHistory() {
+    long bits = getFilledQuantity() | (getValue(ATTRIBUTES) >>> REPLACE_SHIFT);
+    return (int) ((bits | -bits) >>> (Long.SIZE - 1));
+  }
+
   /** Returns whether the key has no row, and the table has fewer than {@code maxSize}. */
   final boolean canInsertKey(int hash, long rowKey, long secondKey, long maxSize) {
     LongTable rows = table;

@@ -17,6 +17,7 @@ import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.CancelDecisions;
+import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.protocol.record.RequestVariants;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.protocol.record.StageOutputs;
@@ -269,7 +270,8 @@ final class OrderRules {
     boolean isNotional = orders.hasFlag(IS_NOTIONAL);
     CancelDecisions.appendAcceptance(
         output,
-        StageOutputs.encodeDecision(reason, request.isReplace(), request.isPermanent()),
+        StageOutputs.encodeDecision(
+            reason, request.type == ForwardedRequest.REPLACE_CODE, request.isPermanent()),
         orders.getEpochDay(),
         orders.isNamedByReplace(),
         orders.isUnchanged(),

@@ -1,7 +1,6 @@
 package dev.orderpipe.stages.risk;
 
 import dev.orderpipe.stages.table.LongTable;
-import dev.orderpipe.stages.table.RowPrefetcher;
 
 /**
  * Frees the stale rows of {@link OpenOrders}, a group at a time, and shrinks a table that is mostly
@@ -32,18 +31,18 @@ final class OrderSweeper {
   private final LongTable table;
   private final OpenOrders orders;
   private final RiskSettings settings;
-  private final RowPrefetcher accountPrefetcher;
-  private final RowPrefetcher orderPrefetcher;
+  private final LongTable accountTable;
   private final int[] rows = new int[STEP_INTERVAL];
-  private final long[] staleKeys = new long[STEP_INTERVAL];
-  private final int[] accountRows = new int[STEP_INTERVAL];
+  private final int[] staleHashes = new int[STEP_INTERVAL];
+
+  @SuppressWarnings("unused") // Keeps the compiler from removing the loads.
+  private long sink;
 
   OrderSweeper(LongTable table, LongTable accountTable, OpenOrders orders, RiskSettings settings) {
     this.table = table;
     this.orders = orders;
     this.settings = settings;
-    accountPrefetcher = new RowPrefetcher(accountTable);
-    orderPrefetcher = new RowPrefetcher(table);
+    this.accountTable = accountTable;
   }
 
   /** Must follow each record whose {@code sequence} is a multiple of {@link #STEP_INTERVAL}. */
@@ -88,21 +87,20 @@ final class OrderSweeper {
     for (int ordinal = start; ordinal < end; ordinal++) {
       boolean isOccupied = orders.moveToOrdinal(ordinal);
       rows[occupiedCount] = orders.getRow();
-      accountRows[occupiedCount] = orders.getAccountRow();
+      sink += accountTable.loadRow(isOccupied ? orders.getAccountRow() : LongTable.ABSENT);
       occupiedCount += isOccupied ? 1 : 0;
     }
-    accountPrefetcher.loadRows(accountRows, occupiedCount);
     int staleCount = 0;
     for (int i = 0; i < occupiedCount; i++) {
       orders.moveTo(rows[i]);
       if (orders.isStale()) {
-        staleKeys[staleCount] = table.getValue(rows[i], 0);
+        staleHashes[staleCount] = table.hashKey(orders.getRowKey());
+        sink += table.loadGroup(staleHashes[staleCount]);
         rows[staleCount++] = rows[i];
       }
     }
-    orderPrefetcher.loadIndexEntries(staleKeys, staleCount);
     for (int i = 0; i < staleCount; i++) {
-      orders.removeStaleRow(rows[i], orderPrefetcher.getHashes()[i], sequence);
+      orders.removeStaleRow(rows[i], staleHashes[i], sequence);
     }
     return staleCount;
   }

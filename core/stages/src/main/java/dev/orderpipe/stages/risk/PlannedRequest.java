@@ -1,29 +1,34 @@
 package dev.orderpipe.stages.risk;
 
-import dev.orderpipe.protocol.record.ForwardedRequest;
+import static dev.orderpipe.protocol.record.ForwardedRequest.ORDER_CODE;
+import static dev.orderpipe.protocol.record.ForwardedRequest.VENUE_REJECT_CODE;
+
+import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.stages.table.LongTable;
 
 /**
- * A record that the {@link BatchPrefetcher} has decoded, with what it has found in advance. Each
- * row is only a candidate, or {@link LongTable#ABSENT}: an earlier request may change the tables.
- * Only the fields through {@link #oldestUnanswered} are set for a record that is no forwarded
- * request.
+ * A record that the {@link RequestPlanner} has decoded, with what it has found in advance. Each row
+ * is only a candidate, or {@link LongTable#ABSENT}: an earlier request may change the tables. Only
+ * the first four fields have a meaning for a record that is no forwarded request.
  */
-final class PlannedRequest extends ForwardedRequest {
+final class PlannedRequest extends ForwardedRequestReader {
   int type;
-  int sessionId;
   long sequence;
+
+  /** The argument of {@link BatchReader#skipToRecord}. */
+  int offset;
+
   boolean isFirstInRun;
 
-  // Only for the first record of a run.
-  long requestNumber;
-  long oldestUnanswered;
-
-  int accountRow;
-
-  /** The tables' hash of the order key, if the type has one. */
+  /** The tables' hash of the order key. */
   int keyHash;
 
+  // These only pass from one loop of the prefetching to the next.
+  int accountHash;
+  int positionHash;
+  int replaceRow;
+
+  int accountRow;
   int orderRow;
   int instrumentRow;
   int positionRow;

@@ -1,7 +1,6 @@
 package dev.orderpipe.stages.risk;
 
 import dev.orderpipe.protocol.Quantities;
-import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowCursor;
 
@@ -53,7 +52,7 @@ final class Replaces extends RowCursor {
   }
 
   /** Adds and selects the pending {@code replace} of {@code order}. */
-  void addReplace(ForwardedRequest replace, OrderRows order, long openQuantity, long unitValue) {
+  void addReplace(PlannedRequest replace, OrderRows order, long openQuantity, long unitValue) {
     newRow[KEY_HIGH] = OrderRows.toRowKey(replace.getOwnKeyHigh());
     newRow[SECOND_KEY] = OrderRows.toSecondKey(order.getAccountRow(), replace.getOwnKeyLow());
     newRow[ORDER_KEY_HIGH] = order.getRowKey();

@@ -34,12 +34,12 @@ public final class RiskStateMachine implements StateMachine {
   public static final long MAX_SPARE_BYTES = 32 << 20;
 
   /** So many records cannot use up the spare slabs. */
-  private static final int SPARE_CHECK_INTERVAL = 512;
+  private static final int SPARE_CHECK_INTERVAL = 2048;
 
   private final TableSet tableSet;
   private final Accounts accounts;
   private final RiskState state;
-  private final BatchPrefetcher prefetcher;
+  private final RequestPlanner planner;
   private final OrderChecks checks;
   private final PlainOrderPath plainPath;
   private final OrderRules orderRules;
@@ -60,7 +60,7 @@ public final class RiskStateMachine implements StateMachine {
     this.tableSet = tableSet;
     state = new RiskState(tables);
     accounts = state.accounts;
-    prefetcher = new BatchPrefetcher(state);
+    planner = new RequestPlanner(state, tableSet.createLongArray());
     checks = new OrderChecks(state);
     orderRules = new OrderRules(state, checks);
     plainPath = new PlainOrderPath(state);
@@ -145,8 +145,8 @@ public final class RiskStateMachine implements StateMachine {
   public void applyBatch(BatchReader input, BatchWriter output, long[] stateHashes) {
     hasNewBatch = true;
     checks.setTime(input.getTimestampMicros());
-    prefetcher.beginBatch(input);
-    for (int start = 0, count; (count = prefetcher.prefetchGroup()) > 0; start += count) {
+    planner.beginBatch(input);
+    for (int start = 0, count; (count = planner.planGroup()) > 0; start += count) {
       applyGroup(input, output, stateHashes, start, count);
       recordsSinceSpareCheck += count;
     }
@@ -155,14 +155,14 @@ public final class RiskStateMachine implements StateMachine {
   private void applyGroup(
       BatchReader input, BatchWriter output, long[] stateHashes, int start, int count) {
     // Each load of a reference from a field costs a collector barrier and a null check.
-    PlannedRequest[] requests = prefetcher.getRequests();
+    PlannedRequest[] requests = planner.getRequests();
     PlainOrderPath shortcut = plainPath;
     TableSet tables = tableSet;
     boolean mayBePlain = usesPlainPath && shortcut.prepare();
     for (int i = 0; i < count; i++) {
       PlannedRequest request = requests[i];
       if (request.isFirstInRun) {
-        output.beginRun(request.sessionId, request.requestNumber, request.oldestUnanswered);
+        beginRun(input, request, output);
       }
       if (mayBePlain && shortcut.tryAccept(request)) {
         appendDecision(Reason.OK, request, output);
@@ -179,10 +179,16 @@ public final class RiskStateMachine implements StateMachine {
     }
   }
 
+  private void beginRun(BatchReader input, PlannedRequest request, BatchWriter output) {
+    input.skipToRecord(request.offset, request.sequence);
+    output.beginRun(input);
+    checks.setSessionId(input.getSessionId());
+  }
+
   private void applyRecord(BatchReader input, PlannedRequest request, BatchWriter output) {
     int type = request.type;
     if (!ForwardedRequest.isForwarded(type)) {
-      applyOtherRecord(moveToRecord(input, request.sequence), output);
+      applyOtherRecord(moveToRecord(input, request), output);
     } else if (!accounts.selectAccount(request.getAccount(), request.accountRow)) {
       appendDecision(decideUnknownAccount(request), request, output);
     } else if (type == ForwardedRequest.ORDER_CODE) {
@@ -195,9 +201,9 @@ public final class RiskStateMachine implements StateMachine {
   }
 
   /** Only the records that are not forwarded requests need {@code input}. */
-  private static BatchReader moveToRecord(BatchReader input, long sequence) {
-    while (input.getSequence() < sequence) {
-      input.next();
+  private static BatchReader moveToRecord(BatchReader input, PlannedRequest request) {
+    if (!request.isFirstInRun) {
+      input.skipToRecord(request.offset, request.sequence);
     }
     return input;
   }
@@ -252,7 +258,10 @@ public final class RiskStateMachine implements StateMachine {
       case ACCOUNT_QUERY, OPEN_ORDERS_QUERY, POSITIONS_QUERY ->
           queries.answerAccountQuery(input, output);
       case ORDER_QUERY -> queries.answerOrderQuery(input, output);
-      case CONTROL_QUERY -> queries.answerControlQuery(input, output);
+      case CONTROL_QUERY -> {
+        splitSweeper.runBurst(input.getSequence());
+        queries.answerControlQuery(input, output);
+      }
       case INSTRUMENT_QUERY -> queries.answerInstrumentQuery(input, output);
       case REFERENCE_PRICE -> output.appendDecision(commands.decideReferencePrice(input));
       case INSTRUMENT -> output.appendDecision(commands.decideInstrument(input));

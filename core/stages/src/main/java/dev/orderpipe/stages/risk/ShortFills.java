@@ -1,7 +1,6 @@
 package dev.orderpipe.stages.risk;
 
 import dev.orderpipe.protocol.BatchDigest;
-import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.stages.table.LongTable;
 
 /**
@@ -25,7 +24,7 @@ final class ShortFills extends RecentRows {
    * @param event a fill or its bust
    * @param symbolKey is from {@link Instruments#toRowKey}
    */
-  void selectFill(ForwardedRequest event, long symbolKey, boolean isBuy) {
+  void selectFill(PlannedRequest event, long symbolKey, boolean isBuy) {
     long valueHash = DuplicateWindows.hashValues(event, symbolKey, isBuy ? 1 : 0);
     selectedKey =
         BatchDigest.HASHER.hashLongLongLongToLong(

@@ -15,6 +15,8 @@ final class SplitSweeper {
   private static final int STEP_COST = 512;
   private static final int REMOVAL_COST = 16;
 
+  private static final int BURST_COST = 8 * STEP_COST;
+
   /** The split itself does this much, so a small partition needs no later request. */
   private static final int FIRST_STEP_COST = 32 * STEP_COST;
 
@@ -61,6 +63,13 @@ final class SplitSweeper {
   /** Follows {@link OrderSweeper#runStep}. */
   void runStep(long sequence) {
     sweepRows(STEP_COST, sequence);
+  }
+
+  /**
+   * Precedes a query of the controls, with which an operator ends the sweep of an idle partition.
+   */
+  void runBurst(long sequence) {
+    sweepRows(BURST_COST, sequence);
   }
 
   private void sweepRows(int maxCost, long sequence) {

@@ -3,7 +3,6 @@ package dev.orderpipe.stages.risk;
 import dev.orderpipe.protocol.OrderValues;
 import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.stages.table.LongTable;
 
@@ -43,7 +42,7 @@ final class Trade {
   }
 
   /** {@code positionRow} is that of the event's order, or {@link LongTable#ABSENT}. */
-  void beginPlan(ForwardedRequest event, int positionRow) {
+  void beginPlan(PlannedRequest event, int positionRow) {
     price = event.getPriceOrAmount();
     hasOverflow = false;
     reversedQuantity = 0;
@@ -63,7 +62,7 @@ final class Trade {
    * @param releasedClaim what it no longer claims
    */
   void planFill(
-      ForwardedRequest fill,
+      PlannedRequest fill,
       int sideCode,
       long excessQuantity,
       long releasedValue,
@@ -89,7 +88,7 @@ final class Trade {
     }
   }
 
-  void planBust(ForwardedRequest bust, int sideCode) {
+  void planBust(PlannedRequest bust, int sideCode) {
     isFill = false;
     long quantity = bust.getQuantity();
     if (!accounts.isCash()) {

@@ -97,7 +97,7 @@ final class VenueRules {
     return mayBeLive ? RejectSubject.CANCEL : RejectSubject.ORDER;
   }
 
-  private Reason decideFill(ForwardedRequest fill, long sequence) {
+  private Reason decideFill(PlannedRequest fill, long sequence) {
     OpenOrders order = orders;
     boolean isNotional = order.hasFlag(IS_NOTIONAL);
     long quantity = fill.getQuantity();
@@ -137,7 +137,7 @@ final class VenueRules {
     return excess == 0 || isNotional ? Reason.OK : Reason.OVERFILL;
   }
 
-  private Reason decideBust(ForwardedRequest bust) {
+  private Reason decideBust(PlannedRequest bust) {
     OpenOrders order = orders;
     long reopened =
         order.hasFlag(IS_NOTIONAL)

@@ -20,7 +20,6 @@ final class IndexBuilder {
   private static final int MAX_APPENDED_ENTRIES = KeyIndex.BUCKET_CAPACITY * 3 / 4 / THREAD_COUNT;
 
   private final LongTable table;
-  private final KeyIndex index;
   private final TableSummary summary;
   private final BlockHashes blockHashes;
 
@@ -37,9 +36,8 @@ final class IndexBuilder {
     this.table = table;
     this.summary = summary;
     this.blockHashes = blockHashes;
-    index = table.getIndex();
-    index.reset(summary.size());
-    appendedCounts = new int[THREAD_COUNT][index.getBucketCount()];
+    table.resetIndex(summary.size());
+    appendedCounts = new int[THREAD_COUNT][table.getBucketCount()];
   }
 
   /** Fills the index and the hashes. Blocking. */
@@ -49,7 +47,7 @@ final class IndexBuilder {
     for (LongStream.Builder entries : excessEntries) {
       entries
           .build()
-          .forEach(entry -> index.addRow(KeyIndex.getHash(entry), KeyIndex.getRow(entry)));
+          .forEach(entry -> table.indexRow(KeyIndex.getHash(entry), KeyIndex.getRow(entry)));
     }
     blockHashes.addToSum(LongStream.of(hashDifferences).sum());
   }
@@ -83,8 +81,8 @@ final class IndexBuilder {
       if (key == 0) {
         continue;
       }
-      int hash = index.hashKey(key);
-      long bucket = index.getBucket(hash);
+      int hash = table.hashKey(key);
+      long bucket = table.getBucket(hash);
       int ordinal = KeyIndex.getBucketOrdinal(bucket);
       long entry = KeyIndex.createEntry(hash, row);
       if (counts[ordinal] < MAX_APPENDED_ENTRIES) {
@@ -97,8 +95,8 @@ final class IndexBuilder {
 
   private void arrangeBuckets(int thread) {
     long[] scratch = new long[THREAD_COUNT * MAX_APPENDED_ENTRIES];
-    for (int bucket = thread; bucket < index.getBucketCount(); bucket += THREAD_COUNT) {
-      index.arrangeStagedEntries(bucket, scratch);
+    for (int bucket = thread; bucket < table.getBucketCount(); bucket += THREAD_COUNT) {
+      table.arrangeStagedEntries(bucket, scratch);
     }
   }
 }

@@ -15,7 +15,7 @@ import dev.orderpipe.storage.block.RawMemory;
  * <p>It is not replicated state. Each process has its own seed, so no client can choose keys that
  * collide, and the replicas split their buckets at different requests.
  */
-final class KeyIndex {
+class KeyIndex extends Rows {
   /** The buckets of a large index have 22 to 24 bytes per key; see {@link #hashKey}. */
   static final int MAX_BYTES_PER_KEY = 24;
 
@@ -30,6 +30,7 @@ final class KeyIndex {
   /** A bucket's address is a multiple of its size, and so fits 32 bits. */
   private static final int BUCKET_ADDRESS_SHIFT = ENTRY_BITS + 3;
 
+  private static final int DIRECTORY_UNIT_LONGS = 2;
   private static final int GROUP_WORDS = 8;
   private static final int GROUP_BYTES = GROUP_WORDS * Long.BYTES;
   private static final int BUCKET_GROUPS = BUCKET_CAPACITY / GROUP_WORDS;
@@ -40,58 +41,61 @@ final class KeyIndex {
 
   private static final long ONE_THIRD = (1L << 31) / 3;
 
-  private final Rows rows;
   private final long seed;
 
   private final Slabs groups;
 
+  // The next two arrays fit their first slab at the MAX_DEPTH, so a search needs only
+  // their addresses.
+
   /** By prefix of the hash: a bucket's ordinal above its shifted address. */
-  private final Slabs directory;
+  private final Slabs bucketDirectory;
+
+  private final long directoryAddress;
 
   /** By a bucket's ordinal: its size and its depth, in an int each. */
   private final Slabs bucketHeaders;
 
-  // Those of the two slabs, so that a search loads no reference.
-  private final long directorySlabs;
-  private final long bucketHeaderSlabs;
+  private final long headersAddress;
 
   private int directoryDepth;
   private int bucketCount;
 
-  KeyIndex(TableMemory memory, Rows rows, long seed) {
-    this.rows = rows;
+  KeyIndex(TableMemory memory, int keyColumnCount, int columnCount, long seed) {
+    super(memory, keyColumnCount, columnCount);
     this.seed = seed;
     groups = new Slabs(memory, GROUP_BYTES);
-    directory = new Slabs(memory, Long.BYTES);
-    bucketHeaders = new Slabs(memory, Long.BYTES);
-    directorySlabs = directory.directory;
-    bucketHeaderSlabs = bucketHeaders.directory;
-    reset(0);
+    bucketDirectory = new Slabs(memory, DIRECTORY_UNIT_LONGS * Long.BYTES);
+    bucketHeaders = new Slabs(memory, DIRECTORY_UNIT_LONGS * Long.BYTES);
+    directoryAddress = bucketDirectory.requireUnit(0);
+    headersAddress = bucketHeaders.requireUnit(0);
+    resetIndex(0);
   }
 
-  void addSlabsTo(SlabPopulator populator) {
+  final void addIndexSlabsTo(SlabPopulator populator) {
     populator.addSlabs(groups, () -> (bucketCount + 1) * BUCKET_GROUPS);
-    populator.addSlabs(directory, () -> 2 << directoryDepth);
+    populator.addSlabs(bucketDirectory, () -> (2 << directoryDepth) / DIRECTORY_UNIT_LONGS);
     populator.addSlabs(bucketHeaders);
   }
 
-  /** Thread-safe and blocking. Takes the page faults of a {@link #reset}. */
+  /** Thread-safe and blocking. Takes the page faults of a {@link #resetIndex}. */
   void populateGroups(int expectedSize) {
     groups.populateUnits((int) ((long) expectedSize * MAX_BYTES_PER_KEY / GROUP_BYTES));
   }
 
   /**
-   * The low bits select a group. The high bits are x * (2 + x) / 3 for a uniform fraction x, so the
+   * Hashes a value of column 0. The result differs between processes, but not between tables. The
+   * low bits select a group. The high bits are x * (2 + x) / 3 for a uniform fraction x, so the
    * lowest prefix has twice the keys of the highest, and the buckets split at a steady rate.
    */
-  int hashKey(long key) {
+  public final int hashKey(long key) {
     long product = (key ^ seed) * RowHasher.MULTIPLIER;
     product = (product ^ (product >>> Integer.SIZE)) * RowHasher.MULTIPLIER;
     return (skewFraction(product >>> 33) & ~ENTRY_MASK) | ((int) (product >>> 20) & ENTRY_MASK);
   }
 
   /** Removes all keys, and creates the buckets that {@code expectedSize} keys would have split. */
-  void reset(int expectedSize) {
+  final void resetIndex(int expectedSize) {
     for (int ordinal = 0; ordinal < bucketCount; ordinal++) {
       if (RawMemory.getInt(getSizeAddress(ordinal)) > 0) {
         RawMemory.clearLongs(getBucketAddress(ordinal), BUCKET_CAPACITY);
@@ -102,19 +106,25 @@ final class KeyIndex {
     while (isSplitExpected(0, directoryDepth, expectedSize)) {
       directoryDepth++;
     }
-    directory.requireUnit((1 << directoryDepth) - 1);
+    bucketDirectory.requireUnit(((1 << directoryDepth) - 1) / DIRECTORY_UNIT_LONGS);
     addExpectedBuckets(0, 0, expectedSize);
   }
 
+  /** Returns false if no key has {@code hash}. It is short enough to be inlined. */
+  public final boolean mayHaveHash(int hash) {
+    long header = loadGroup(hash);
+    return (matchTag(header, hash) | (header >>> OVERFLOW_SHIFT)) != 0;
+  }
+
   /** {@code hash} is that of {@code key}. */
-  int findRow(int hash, long key, long secondKey, long thirdKey) {
+  final int searchRow(int hash, long key, long secondKey, long thirdKey) {
     long base = toBase(getBucket(hash));
     for (int group = hash; ; group++) {
       long address = base + toGroupOffset(group);
       long header = RawMemory.getLong(address);
       for (long matches = matchTag(header, hash); matches != 0; matches &= matches - 1) {
         long entry = RawMemory.getLong(toEntryAddress(address, getFirstIndex(matches)));
-        if (getHash(entry) == hash && rows.hasKey(getRow(entry), key, secondKey, thirdKey)) {
+        if (getHash(entry) == hash && hasKey(getRow(entry), key, secondKey, thirdKey)) {
           return getRow(entry);
         }
       }
@@ -124,26 +134,17 @@ final class KeyIndex {
     }
   }
 
-  /** Stores each key's hash, and the address of the first group to search. */
-  void locateKeys(long[] keys, int count, int[] hashes, long[] groupAddresses) {
-    for (int i = 0; i < count; i++) {
-      int hash = hashKey(keys[i]);
-      hashes[i] = hash;
-      groupAddresses[i] = toBase(getBucket(hash)) + toGroupOffset(hash);
-    }
+  /** Like {@link #loadRow}, for what an insertion, a removal or an unsuccessful search reads. */
+  public final long loadGroup(int hash) {
+    return RawMemory.getLong(getGroupAddress(hash));
   }
 
-  /** Like {@link Rows#loadRows}, for the results of {@link #locateKeys}. */
-  static long loadEntries(long[] groupAddresses, int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += RawMemory.getLong(groupAddresses[i]);
-    }
-    return sum;
-  }
-
-  /** Returns a row with the hash, or ABSENT. It examines one entry, without a branch. */
-  static int findCandidateRow(int hash, long groupAddress) {
+  /**
+   * Returns the row that the key with {@code hash} probably has, or {@link LongTable#ABSENT}. It
+   * examines one entry, without a branch. The row may have another key, and the key another row.
+   */
+  public final int findCandidateRow(int hash) {
+    long groupAddress = getGroupAddress(hash);
     int index = getFirstIndex(matchTag(RawMemory.getLong(groupAddress), hash));
     long entry = RawMemory.getLong(toEntryAddress(groupAddress, index));
     int difference = getHash(entry) ^ hash;
@@ -151,7 +152,7 @@ final class KeyIndex {
   }
 
   /** Adds {@code row}, whose key has {@code hash} and is not in the index. */
-  void addRow(int hash, int row) {
+  final void indexRow(int hash, int row) {
     long bucket = getBucket(hash);
     while (RawMemory.getInt(getSizeAddress(getBucketOrdinal(bucket))) >= MAX_BUCKET_SIZE) {
       splitBucket(hash);
@@ -164,7 +165,7 @@ final class KeyIndex {
     return bucketCount;
   }
 
-  /** Returns the value of {@link #directory}. */
+  /** Returns the value of {@link #bucketDirectory}. */
   long getBucket(int hash) {
     return RawMemory.getLong(getDirectoryAddress(getPrefix(hash, directoryDepth)));
   }
@@ -195,7 +196,7 @@ final class KeyIndex {
     RawMemory.putInt(getSizeAddress(ordinal), size);
   }
 
-  void removeRow(int hash, int row) {
+  final void unindexRow(int hash, int row) {
     removeEntry(getBucket(hash), createEntry(hash, row));
   }
 
@@ -283,7 +284,7 @@ final class KeyIndex {
     long bucket = getBucket(hash);
     long depthAddress = getSizeAddress(getBucketOrdinal(bucket)) + Integer.BYTES;
     int depth = RawMemory.getInt(depthAddress) + 1;
-    Invariants.check(depth < Integer.SIZE, "the keys of a full bucket have different hashes");
+    Invariants.check(depth <= MAX_DEPTH, "the keys of a full bucket have different hashes");
     RawMemory.putInt(depthAddress, depth);
     if (depth > directoryDepth) {
       doubleDirectory();
@@ -307,7 +308,7 @@ final class KeyIndex {
 
   private void doubleDirectory() {
     int lastPrefix = (1 << ++directoryDepth) - 1;
-    directory.requireUnit(lastPrefix);
+    bucketDirectory.requireUnit(lastPrefix / DIRECTORY_UNIT_LONGS);
     for (int prefix = lastPrefix; prefix > 0; prefix--) {
       RawMemory.putLong(
           getDirectoryAddress(prefix), RawMemory.getLong(getDirectoryAddress(prefix >> 1)));
@@ -334,7 +335,8 @@ final class KeyIndex {
   private long addBucket(int prefix, int depth) {
     int ordinal = bucketCount++;
     groups.requireUnit(bucketCount * BUCKET_GROUPS - 1);
-    long header = bucketHeaders.requireUnit(ordinal);
+    bucketHeaders.requireUnit(ordinal / DIRECTORY_UNIT_LONGS);
+    long header = getSizeAddress(ordinal);
     RawMemory.putInt(header, 0);
     RawMemory.putInt(header + Integer.BYTES, depth);
     long bucket =
@@ -346,12 +348,16 @@ final class KeyIndex {
     return bucket;
   }
 
+  private long getGroupAddress(int hash) {
+    return toBase(getBucket(hash)) + toGroupOffset(hash);
+  }
+
   private long getDirectoryAddress(int prefix) {
-    return Slabs.getUnitAddress(directorySlabs, Long.BYTES, prefix);
+    return directoryAddress + Integer.toUnsignedLong(prefix) * Long.BYTES;
   }
 
   private long getSizeAddress(int ordinal) {
-    return Slabs.getUnitAddress(bucketHeaderSlabs, Long.BYTES, ordinal);
+    return headersAddress + Integer.toUnsignedLong(ordinal) * Long.BYTES;
   }
 
   private long getBucketAddress(int ordinal) {

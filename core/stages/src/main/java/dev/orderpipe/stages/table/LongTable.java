@@ -13,7 +13,7 @@ import dev.orderpipe.storage.block.RawMemory;
  * by row. A new key takes the row that was vacated last, which is still in the processor cache. A
  * vacant row has 0 in every column except {@link #LINKS}.
  */
-public final class LongTable extends Rows {
+public final class LongTable extends KeyIndex {
   public static final int ABSENT = -1;
 
   /**
@@ -39,7 +39,6 @@ public final class LongTable extends Rows {
   private final SharedTableState shared;
   private final long sharedAddress;
   private final TableCapture capture;
-  private final KeyIndex index;
   private final long[] movedColumns;
   private int uncountedRowCount = MIN_UNCOUNTED_ROWS;
   private int rowCount;
@@ -48,7 +47,7 @@ public final class LongTable extends Rows {
 
   LongTable(
       int tableId, int keyColumnCount, int columnCount, SharedTableState shared, long indexSeed) {
-    super(shared.memory, keyColumnCount, columnCount);
+    super(shared.memory, keyColumnCount, columnCount, indexSeed);
     Invariants.check(
         columnCount > LINKS && columnCount <= MAX_COLUMN_COUNT,
         "a table's column count is supported",
@@ -60,7 +59,6 @@ public final class LongTable extends Rows {
     sharedAddress = shared.address;
     movedColumns = new long[columnCount];
     capture = new TableCapture(this, shared);
-    index = new KeyIndex(shared.memory, this, indexSeed);
   }
 
   /** Returns the memory of a row with its share of the index, without a snapshot's copy of it. */
@@ -88,16 +86,6 @@ public final class LongTable extends Rows {
     return rowCount;
   }
 
-  /** Returns the occupied or vacant row at {@code ordinal}, which is below the row count. */
-  public int getRowAt(int ordinal) {
-    return ordinal;
-  }
-
-  /** Is the inverse of {@link #getRowAt}. */
-  public int getOrdinal(int row) {
-    return row;
-  }
-
   /** Returns whether {@code row}, which may be any number, is an occupied or a vacant row. */
   public boolean isRow(int row) {
     return row >= 0 && row < rowCount;
@@ -113,27 +101,31 @@ public final class LongTable extends Rows {
   }
 
   public int findRow(long key, long secondKey, long thirdKey) {
-    return index.findRow(hashKey(key), key, secondKey, thirdKey);
+    return searchRow(hashKey(key), key, secondKey, thirdKey);
   }
 
   /** Like {@link #findRow(long, long)}, for a key whose hash is known. */
   public int findHashedRow(int hash, long key, long secondKey) {
-    return index.findRow(hash, key, secondKey, 0);
-  }
-
-  /** Hashes a value of column 0. The result differs between processes. */
-  public int hashKey(long key) {
-    return index.hashKey(key);
+    return mayHaveHash(hash) ? searchRow(hash, key, secondKey, 0) : ABSENT;
   }
 
   /** Returns the ordinal of the first occupied row from {@code ordinal} on, or {@link #ABSENT}. */
   public int findOccupiedOrdinal(int ordinal) {
     for (int i = ordinal; i < rowCount; i++) {
-      if (getValue(getRowAt(i), 0) != 0) {
+      if (getValue(i, 0) != 0) {
         return i;
       }
     }
     return ABSENT;
+  }
+
+  /** Like {@link #loadGroup}, for the keys of up to {@code count} consecutive rows. */
+  public long loadGroupsOfRows(int firstRow, int count) {
+    long sum = 0;
+    for (int row = firstRow, end = Math.min(rowCount, firstRow + count); row < end; row++) {
+      sum += loadGroup(hashKey(getValue(row, 0)));
+    }
+    return sum;
   }
 
   /** Returns a value of {@code row}, or 0 if the row is {@link #ABSENT}. */
@@ -167,7 +159,7 @@ public final class LongTable extends Rows {
    */
   public int dropLastRow() {
     Invariants.check(size < rowCount, "a table that shrinks has a vacant row", size, rowCount);
-    int row = getRowAt(rowCount - 1);
+    int row = rowCount - 1;
     boolean isOccupied = getValue(row, 0) != 0;
     if (isOccupied) {
       RawMemory.readLongs(getColumnAddress(getUnitAddress(row), 0), movedColumns, 0, columnCount);
@@ -232,7 +224,7 @@ public final class LongTable extends Rows {
     populator.addSlabs(capture.getMasks());
     populator.addSlabs(
         capture.getUndoLog(), () -> Math.min(rowCount / 2, MAX_PREALLOCATED_UNDO_ENTRIES));
-    index.addSlabsTo(populator);
+    addIndexSlabsTo(populator);
   }
 
   SharedTableState getSharedState() {
@@ -241,10 +233,6 @@ public final class LongTable extends Rows {
 
   int getTableId() {
     return tableId;
-  }
-
-  KeyIndex getIndex() {
-    return index;
   }
 
   TableCapture getCapture() {
@@ -271,13 +259,13 @@ public final class LongTable extends Rows {
     recordChange(address, row, weightedSum - links * LINKS_WEIGHT);
     putColumn(address, LINKS, 0);
     firstVacantRow = (int) links - 1;
-    index.addRow(hash, row);
+    indexRow(hash, row);
     size++;
   }
 
   /** See {@link RowCursor#releaseRow}. */
   void releaseRow(long address, int row, int hash, long weightedSum) {
-    index.removeRow(hash, row);
+    unindexRow(hash, row);
     int next = firstVacantRow;
     recordChange(address, row, (next + 1L) * LINKS_WEIGHT - weightedSum);
     putColumn(address, LINKS, next + 1L);

@@ -104,12 +104,11 @@ public class RowCursor {
 
   /** Gives the row another key of two columns, which must be absent. The other columns stay. */
   protected final void replaceKey(long key, long secondKey) {
-    KeyIndex index = table.getIndex();
-    index.removeRow(index.hashKey(getValue(0)), row);
+    table.unindexRow(table.hashKey(getValue(0)), row);
     recordChange(weighValue(0, key - getValue(0)) + weighValue(1, secondKey - getValue(1)));
     putValue(address, 0, key);
     putValue(address, 1, secondKey);
-    index.addRow(index.hashKey(key), row);
+    table.indexRow(table.hashKey(key), row);
   }
 
   protected final long getAddress(int row) {

@@ -20,6 +20,9 @@ class Rows extends Slabs {
 
   private final int columnCount;
 
+  /** Two words that are further apart than a cache line could have a third line between them. */
+  private final long loadDistance;
+
   // All bits are set if the column is part of the key.
   private final long secondKeyMask;
   private final long thirdKeyMask;
@@ -27,6 +30,7 @@ class Rows extends Slabs {
   Rows(TableMemory memory, int keyColumnCount, int columnCount) {
     super(memory, (1 + columnCount) * Long.BYTES);
     this.columnCount = columnCount;
+    loadDistance = Math.min(unitBytes - Long.BYTES, CACHE_LINE_BYTES);
     secondKeyMask = keyColumnCount > 1 ? -1 : 0;
     thirdKeyMask = keyColumnCount > 2 ? -1 : 0;
   }
@@ -57,27 +61,11 @@ class Rows extends Slabs {
   }
 
   /**
-   * Reads the stamp and the first 8 columns of the first {@code count} of {@code rows}, so that
-   * their cache misses overlap. The caller must store the result.
+   * Loads the stamp and the first 8 columns of {@code row}, which may be -1, into the processor
+   * cache. The caller must store the result, or the compiler removes the loads.
    */
-  final long loadRows(int[] rows, int count) {
-    // Two words that are further apart could have a third cache line between them.
-    return loadWords(rows, count, 0, Math.min(unitBytes - Long.BYTES, CACHE_LINE_BYTES));
-  }
-
-  /** Completes {@link #loadRows} for rows with more columns. */
-  final long loadRowEnds(int[] rows, int count) {
-    return loadWords(rows, count, unitBytes - Long.BYTES, 0);
-  }
-
-  private long loadWords(int[] rows, int count, long offset, long distance) {
-    long slabDirectory = directory;
-    long rowBytes = unitBytes;
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      long address = getUnitAddress(slabDirectory, rowBytes, rows[i]) + offset;
-      sum += RawMemory.getLong(address) + RawMemory.getLong(address + distance);
-    }
-    return sum;
+  public final long loadRow(int row) {
+    long address = getUnitAddress(row);
+    return RawMemory.getLong(address) + RawMemory.getLong(address + loadDistance);
   }
 }

@@ -2,6 +2,7 @@ package dev.orderpipe.stages.table;
 
 import static dev.orderpipe.io.system.linux.MemoryPages.HUGE_PAGE_BYTES;
 
+import dev.orderpipe.io.Invariants;
 import dev.orderpipe.io.system.linux.MemoryPages;
 import dev.orderpipe.storage.block.RawMemory;
 
@@ -75,6 +76,14 @@ public class Slabs {
       }
     }
     return getUnitAddress(unit);
+  }
+
+  /** Returns the address of the first {@code byteCount} bytes, which must fit one slab. */
+  public final long requireContiguousBytes(int byteCount) {
+    int lastUnit = (int) (byteCount / unitBytes);
+    Invariants.check(lastUnit < SLAB_UNITS, "the bytes fit one slab", byteCount, unitBytes);
+    requireUnit(lastUnit);
+    return getUnitAddress(0);
   }
 
   /** Returns the highest number of units that has been required. */

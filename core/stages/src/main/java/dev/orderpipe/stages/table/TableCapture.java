@@ -17,6 +17,7 @@ import java.lang.invoke.VarHandle;
  * index.
  */
 final class TableCapture {
+  private static final int MAX_UNMARKED_ROWS = 256;
   private static final int PROGRESS_STEP_ROWS = 4096;
 
   private final Rows rows;
@@ -29,7 +30,7 @@ final class TableCapture {
   private final Slabs masks;
 
   /** Changed rows whose bits are not set yet. In one loop, the masks' cache misses overlap. */
-  private final int[] unmarkedRows = new int[RowPrefetcher.MAX_KEY_COUNT];
+  private final int[] unmarkedRows = new int[MAX_UNMARKED_ROWS];
 
   private int unmarkedCount;
 

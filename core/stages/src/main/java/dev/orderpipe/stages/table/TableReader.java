@@ -19,7 +19,6 @@ import java.util.List;
 final class TableReader {
   private final Environment environment;
   private final LongTable table;
-  private final KeyIndex index;
   private final BlockHashes blockHashes;
   private TableSummary summary = TableSummary.EMPTY;
 
@@ -33,7 +32,6 @@ final class TableReader {
     this.environment = environment;
     this.table = table;
     this.blockHashes = blockHashes;
-    index = table.getIndex();
   }
 
   /** Must precede the reading of a whole chain. */
@@ -86,7 +84,7 @@ final class TableReader {
         () -> readSegments(inputs.toArray(PackedLongReader[]::new)),
         () -> {
           table.populateUnits(Math.min(summary.rowCount(), maxRowCount));
-          index.populateGroups(Math.min(summary.size(), maxRowCount));
+          table.populateGroups(Math.min(summary.size(), maxRowCount));
         });
   }
 
@@ -195,14 +193,14 @@ final class TableReader {
   private void indexRow(int row) {
     long key = table.getValue(row, 0);
     if (key != 0) {
-      index.addRow(index.hashKey(key), row);
+      table.indexRow(table.hashKey(key), row);
     }
   }
 
   private void unindexRow(int row) {
     long key = table.getValue(row, 0);
     if (key != 0) {
-      index.removeRow(index.hashKey(key), row);
+      table.unindexRow(table.hashKey(key), row);
     }
   }
 }

@@ -15,6 +15,7 @@ import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.protocol.record.StageOutputs;
 import dev.orderpipe.stages.LoggedRecord;
 import dev.orderpipe.stages.StageHost;
+import dev.orderpipe.stages.risk.ForwardedRequests;
 import dev.orderpipe.storage.StorageSettings;
 import java.io.IOException;
 import java.util.HashMap;
@@ -73,7 +74,7 @@ final class IdentityTable {
     Buffer buffer = output.getBuffer();
     int offset = output.getBodyOffset();
     if (ForwardedRequest.isForwarded(output.getType())) {
-      return new ForwardedRequest().read(output).isPermanent() ? "new permanent" : "new";
+      return ForwardedRequests.decodeRequest(output).isPermanent() ? "new permanent" : "new";
     }
     return switch (output.getRecordType()) {
       case RETRY -> "retry " + toRow.applyAsLong(buffer.getLong(offset));

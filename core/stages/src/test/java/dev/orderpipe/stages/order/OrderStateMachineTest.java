@@ -7,9 +7,10 @@ import static dev.orderpipe.stages.LoggedRecord.createTradingDayChanged;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.stages.LoggedRecord;
 import dev.orderpipe.stages.StageHost;
+import dev.orderpipe.stages.risk.ForwardedRequestReader;
+import dev.orderpipe.stages.risk.ForwardedRequests;
 import dev.orderpipe.storage.StorageSettings;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -34,15 +35,15 @@ class OrderStateMachineTest {
                   LoggedRecord.createCancel(11, 1L << 40, "C", "A"),
                   LoggedRecord.createCancel(11, 1L << 40, "D", "A").withOrderDay(10),
                   LoggedRecord.createFill(11, 1L << 40, "F", "A", 3, 4).withOrderDay(9)));
-      List<ForwardedRequest> requests = new ArrayList<>();
+      List<ForwardedRequestReader> requests = new ArrayList<>();
       while (output.next()) {
-        requests.add(new ForwardedRequest().read(output));
+        requests.add(ForwardedRequests.decodeRequest(output));
       }
 
-      assertThat(requests).map(ForwardedRequest::getAccount).containsOnly(1L << 40);
-      assertThat(requests).map(ForwardedRequest::getEpochDay).containsExactly(11, 11, 10, 9);
-      assertThat(requests).map(ForwardedRequest::getQuantity).containsExactly(7L, 0L, 0L, 3L);
-      assertThat(requests.stream().map(ForwardedRequest::getKeyHigh).distinct()).hasSize(1);
+      assertThat(requests).map(ForwardedRequestReader::getAccount).containsOnly(1L << 40);
+      assertThat(requests).map(ForwardedRequestReader::getEpochDay).containsExactly(11, 11, 10, 9);
+      assertThat(requests).map(ForwardedRequestReader::getQuantity).containsExactly(7L, 0L, 0L, 3L);
+      assertThat(requests.stream().map(ForwardedRequestReader::getKeyHigh).distinct()).hasSize(1);
     }
   }
 

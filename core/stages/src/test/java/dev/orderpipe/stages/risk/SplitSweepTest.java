@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,7 +66,6 @@ class SplitSweepTest {
 
     assertThat(getMetric("risk_accounts")).isEqualTo(LARGE_ACCOUNT_COUNT);
     assertThat(listVisitedAccounts()).containsExactlyInAnyOrderElementsOf(listOwnAccounts());
-    assertThat(script.chain.listControls()).hasSize(1 + 2 * listOwnAccounts().size());
     while (getMetric("risk_split_sweep_active") != 0) {
       assertUnusedBudget(50);
       script.chain.reloadFromSnapshots();
@@ -74,6 +74,15 @@ class SplitSweepTest {
 
     assertOnlyOwnRows();
     assertUnusedBudget(50);
+  }
+
+  @Test
+  void listingTheControlsOmitsTheMovedOnesAndFinishesTheSweep() {
+    createAccounts(LARGE_ACCOUNT_COUNT, 100);
+    splitPartition(/* isChild= */ true);
+
+    assertThat(script.chain.listControls()).hasSize(1 + 2 * listOwnAccounts().size());
+    assertOnlyOwnRows();
   }
 
   @ParameterizedTest

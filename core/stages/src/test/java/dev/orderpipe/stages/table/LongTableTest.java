@@ -17,17 +17,17 @@ class LongTableTest {
   void largeTableFindsEveryKeyAndReusesTheRowVacatedLast() {
     LongTable table = new LongTable(0, 1, 2, shared, 1);
     IntStream.range(0, ROW_COUNT).forEach(ordinal -> table.insertRow(new long[] {ordinal + 1, 0}));
-    assertThat(table.getIndex().getBucketCount() * KeyIndex.BUCKET_CAPACITY * Long.BYTES)
+    assertThat(table.getBucketCount() * KeyIndex.BUCKET_CAPACITY * Long.BYTES)
         .isBetween(20 * ROW_COUNT, KeyIndex.MAX_BYTES_PER_KEY * ROW_COUNT);
     List<Integer> vacated = List.of(7, 1_048_575, 1_048_576, ROW_COUNT - 1);
-    vacated.forEach(ordinal -> table.removeRow(table.getRowAt(ordinal)));
+    vacated.forEach(ordinal -> table.removeRow(ordinal));
     assertThat(vacated).allMatch(ordinal -> table.findRow(ordinal + 1L) == LongTable.ABSENT);
 
     vacated.reversed().forEach(ordinal -> table.insertRow(new long[] {ordinal + 1, 0}));
     table.insertRow(new long[] {ROW_COUNT + 1, 0});
     assertThat(
             IntStream.rangeClosed(0, ROW_COUNT)
-                .filter(ordinal -> table.findRow(ordinal + 1L) != table.getRowAt(ordinal)))
+                .filter(ordinal -> table.findRow(ordinal + 1L) != ordinal))
         .isEmpty();
   }
 

@@ -70,7 +70,7 @@ final class ModelledTable implements Agent {
     int row;
     if (previous == null) {
       table.insertRow(new long[] {key, 0, value});
-      row = vacantRows.isEmpty() ? table.getRowAt(rowsByKey.size()) : vacantRows.removeLast();
+      row = vacantRows.isEmpty() ? rowsByKey.size() : vacantRows.removeLast();
     } else {
       table.createCursor().moveTo(table.findRow(key)).setValue(2, value);
       row = previous.index();
@@ -97,7 +97,7 @@ final class ModelledTable implements Agent {
 
   void shrinkTable(int maxRowCount) {
     for (int i = 0; i < maxRowCount && !vacantRows.isEmpty(); i++) {
-      Integer lastRow = table.getRowAt(table.getRowCount() - 1);
+      Integer lastRow = table.getRowCount() - 1;
       long key = table.getValue(lastRow, 0);
       table.dropLastRow();
       if (key == 0) {
@@ -118,7 +118,7 @@ final class ModelledTable implements Agent {
     for (int ordinal = table.findOccupiedOrdinal(0);
         ordinal != LongTable.ABSENT;
         ordinal = table.findOccupiedOrdinal(ordinal + 1)) {
-      int row = table.getRowAt(ordinal);
+      int row = ordinal;
       long key = table.getValue(row, 0);
       actual.put(key, new Row(table.findRow(key), table.getValue(row, 1) + table.getValue(row, 2)));
     }

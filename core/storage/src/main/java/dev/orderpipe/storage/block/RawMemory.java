@@ -1,6 +1,7 @@
 package dev.orderpipe.storage.block;
 
 import java.lang.reflect.Field;
+import java.util.Objects;
 import sun.misc.Unsafe;
 
 /**
@@ -50,6 +51,11 @@ public final class RawMemory {
     for (int i = 0; i < count; i++) {
       putLong(target + (long) i * Long.BYTES, getLong(source + (long) i * Long.BYTES));
     }
+  }
+
+  public static void writeBytes(byte[] source, int offset, long target, int count) {
+    Objects.checkFromIndexSize(offset, count, source.length);
+    UNSAFE.copyMemory(source, (long) Unsafe.ARRAY_BYTE_BASE_OFFSET + offset, null, target, count);
   }
 
   public static void readLongs(long source, long[] target, int offset, int count) {

@@ -1,4 +1,4 @@
-package dev.orderpipe.protocol.record;
+package dev.orderpipe.stages.risk;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.FieldRules;
 import dev.orderpipe.protocol.Limits;
-import java.util.Arrays;
+import dev.orderpipe.protocol.record.BatchLayout;
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.BatchWriter;
+import dev.orderpipe.protocol.record.ForwardedRequest;
+import dev.orderpipe.protocol.record.RecordType;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,11 +59,9 @@ class ForwardedRequestTest {
           0,
           length,
           numbers[3]);
-      // The copy ends with the record, so a read beyond it fails.
-      Buffer exact = new Buffer(Arrays.copyOf(output.getBuffer().byteArray(), output.getLength()));
-      BatchReader input = new BatchReader().wrap(exact, 0, exact.capacity());
+      BatchReader input = new BatchReader().wrap(output.getBuffer(), 0, output.getLength());
       input.next();
-      ForwardedRequest request = new ForwardedRequest().read(input);
+      ForwardedRequestReader request = ForwardedRequests.decodeRequest(input);
 
       assertThat(input.getBodyLength()).isLessThanOrEqualTo(logged.getMaxOutputBytes());
       assertThat(numbers)

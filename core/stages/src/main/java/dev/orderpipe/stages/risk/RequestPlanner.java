@@ -1,0 +1,184 @@
+package dev.orderpipe.stages.risk;
+
+import static dev.orderpipe.protocol.record.BatchLayout.RECORD_HEADER_BYTES;
+import static dev.orderpipe.protocol.record.BatchLayout.RUN_HEADER_BYTES;
+import static dev.orderpipe.stages.risk.ForwardedRequestReader.MAX_READ_DISTANCE;
+import static dev.orderpipe.stages.table.LongTable.ABSENT;
+
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.ForwardedRequest;
+import dev.orderpipe.stages.table.LongTable;
+import dev.orderpipe.stages.table.Slabs;
+import dev.orderpipe.storage.block.RawMemory;
+import java.util.Arrays;
+
+/**
+ * Runs ahead of the rules: decodes a group of records, and loads the rows of their accounts and
+ * orders into the processor cache. Java has no prefetch instruction, so there is one loop per
+ * dependent cache miss, which does not branch on what it loads. It changes no state.
+ */
+final class RequestPlanner {
+  static final int MAX_GROUP_SIZE = 256;
+
+  private final BatchReader runs = new BatchReader();
+  private final PlannedRequest[] requests = new PlannedRequest[MAX_GROUP_SIZE];
+  private final Accounts accounts;
+  private final LongTable accountTable;
+  private final LongTable orderTable;
+  private final BrokeragePrefetcher brokerage;
+
+  /** The indexes of the requests that name an order. One is written before it is known to count. */
+  private final int[] namingIndexes = new int[MAX_GROUP_SIZE + 1];
+
+  private int namingCount;
+
+  /** Holds a copy of the batch's runs. */
+  private final Slabs payload;
+
+  /** The address in {@link #payload} that corresponds to offset 0 of the batch's buffer. */
+  private long bufferAddress;
+
+  private int nextOffset;
+  private int endOffset;
+  private long nextSequence;
+  private long nextRunSequence;
+
+  @SuppressWarnings("unused") // Keeps the compiler from removing the loads.
+  private long sink;
+
+  RequestPlanner(RiskState state, Slabs payload) {
+    this.payload = payload;
+    accounts = state.accounts;
+    accountTable = state.tables.accounts();
+    orderTable = state.tables.orders();
+    brokerage = new BrokeragePrefetcher(state, requests, namingIndexes);
+    Arrays.setAll(requests, _ -> new PlannedRequest());
+  }
+
+  void beginBatch(BatchReader batch) {
+    runs.wrap(batch);
+    nextOffset = batch.getRunsOffset();
+    endOffset = batch.getPayloadEnd();
+    nextSequence = batch.getFirstSequence();
+    nextRunSequence = nextSequence;
+    int length = endOffset - nextOffset;
+    long start = payload.requireContiguousBytes(length + 3 * MAX_READ_DISTANCE) + MAX_READ_DISTANCE;
+    RawMemory.writeBytes(batch.getBuffer().byteArray(), nextOffset, start, length);
+    bufferAddress = start - nextOffset;
+  }
+
+  /** Plans the next records, and returns their number, which is 0 after the last one. */
+  int planGroup() {
+    int count = readRequests();
+    if (count > 0) {
+      if (loadIndexGroups(count)) {
+        loadIndexedAccounts(count);
+      }
+      loadOrders();
+      brokerage.prefetchGroup(count, namingCount);
+    }
+    return count;
+  }
+
+  /** Returns the records of the last group. */
+  PlannedRequest[] getRequests() {
+    return requests;
+  }
+
+  private int readRequests() {
+    PlannedRequest[] planned = requests;
+    int offset = nextOffset;
+    int count = 0;
+    for (; count < planned.length && offset < endOffset; count++) {
+      PlannedRequest request = planned[count];
+      long sequence = nextSequence++;
+      request.sequence = sequence;
+      request.offset = offset;
+      request.isFirstInRun = false;
+      if (sequence == nextRunSequence) {
+        offset = beginRun(request);
+      }
+      long address = bufferAddress + offset;
+      int header = RawMemory.getChar(address);
+      int type = header >>> Byte.SIZE;
+      int bodyLength = header & 0xff;
+      offset += RECORD_HEADER_BYTES + bodyLength;
+      request.type = type;
+      if (ForwardedRequest.isForwarded(type)) {
+        request.read(type, address + RECORD_HEADER_BYTES, bodyLength);
+      }
+    }
+    nextOffset = offset;
+    return count;
+  }
+
+  /** Returns the offset of the record. */
+  private int beginRun(PlannedRequest request) {
+    request.isFirstInRun = true;
+    runs.skipToRecord(request.offset, request.sequence);
+    nextRunSequence += runs.getRunRecordCount();
+    return request.offset + RUN_HEADER_BYTES;
+  }
+
+  /** Returns whether any account needs the index. */
+  private boolean loadIndexGroups(int count) {
+    PlannedRequest[] planned = requests;
+    Accounts view = accounts;
+    LongTable accountRows = accountTable;
+    LongTable orderRows = orderTable;
+    int[] selection = namingIndexes;
+    int selectedCount = 0;
+    int allRows = 0;
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      PlannedRequest request = planned[i];
+      request.keyHash = orderRows.hashKey(OrderRows.toRowKey(request.getKeyHigh()));
+      sum += orderRows.loadGroup(request.keyHash);
+      int row = view.getCachedRow(request.getAccount());
+      if (row == ABSENT) {
+        request.accountHash = accountRows.hashKey(request.getAccount());
+        sum += accountRows.loadGroup(request.accountHash);
+      } else {
+        sum += accountRows.loadRow(row);
+      }
+      allRows |= row;
+      request.accountRow = row;
+      request.orderRow = ABSENT;
+      request.instrumentRow = ABSENT;
+      request.positionRow = ABSENT;
+      request.valueHash = 0;
+      selection[selectedCount] = i;
+      selectedCount += PlannedRequest.countNaming(request.type);
+    }
+    namingCount = selectedCount;
+    sink = sum;
+    return allRows < 0;
+  }
+
+  private void loadIndexedAccounts(int count) {
+    PlannedRequest[] planned = requests;
+    LongTable table = accountTable;
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      PlannedRequest request = planned[i];
+      if (request.accountRow == ABSENT) {
+        request.accountRow = table.findCandidateRow(request.accountHash);
+        sum += table.loadRow(request.accountRow);
+      }
+    }
+    sink = sum;
+  }
+
+  private void loadOrders() {
+    PlannedRequest[] planned = requests;
+    int[] selection = namingIndexes;
+    LongTable table = orderTable;
+    long sum = 0;
+    for (int i = 0, count = namingCount; i < count; i++) {
+      PlannedRequest request = planned[selection[i]];
+      request.orderRow = table.findCandidateRow(request.keyHash);
+      sum += table.loadRow(request.orderRow);
+    }
+    sink = sum;
+  }
+}

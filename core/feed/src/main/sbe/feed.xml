@@ -88,6 +88,8 @@
     <field name="redundant" id="5" type="int8"/>
     <!-- Unless 0, the answer ends soon after this sequence number, and may be longer than usual. -->
     <field name="lastSequence" id="6" type="int64"/>
+    <!-- With 1 and ticket 0, the answer's body is a SplitList instead of a ticket. -->
+    <field name="listsSplits" id="20" type="int8"/>
   </sbe:message>
 
   <!-- With FOUND and without a wait, nextSequence is the start of the record's next gap, or 0.

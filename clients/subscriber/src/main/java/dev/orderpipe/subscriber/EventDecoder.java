@@ -48,11 +48,12 @@ public final class EventDecoder {
     return decodeEvent(record, reasonCode, originalSequence, FeedReader.UNKNOWN_DIGEST);
   }
 
-  /** Returns null for queries and the cluster's own records. */
+  /** Returns null for queries, redirected requests and the cluster's own records. */
   @Nullable FeedEvent decodeEvent(
       BatchReader record, byte reasonCode, long originalSequence, long entryDigest) {
     EventType type = record.isLegacy() ? legacy.findEventType(record) : findEventType(record);
-    if (type == null) {
+    // The gateway resends a redirected request, so its event is in the child.
+    if (type == null || reasonCode == Reason.WRONG_PARTITION.code()) {
       return null;
     }
     checkVersion(record, type, Reason.fromCode(reasonCode));

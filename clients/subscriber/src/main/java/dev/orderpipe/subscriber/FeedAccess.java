@@ -4,6 +4,7 @@ import dev.orderpipe.protocol.Ranges;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.protocol.partition.PartitionMap;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -24,14 +25,14 @@ public record FeedAccess(ClusterConfig config, Key feedKey) {
   }
 
   /**
-   * Throws {@link IllegalArgumentException} unless {@code position} is in a partition of this
-   * cluster.
+   * Throws {@link IllegalArgumentException} unless {@code position} is of this cluster. Its
+   * partition may be newer than {@link #config}.
    */
   public void checkPosition(FeedPosition position) {
     if (position.clusterId() != config.clusterId()) {
       throw new IllegalArgumentException(
           "position %s does not belong to cluster %016x".formatted(position, config.clusterId()));
     }
-    Ranges.checkRange("partition", position.partition(), 0, config.getPartitionCount() - 1);
+    Ranges.checkRange("partition", position.partition(), 0, PartitionMap.MAX_PARTITION_COUNT - 1);
   }
 }

@@ -6,6 +6,7 @@ import dev.orderpipe.protocol.Prices;
 import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.TradingDays;
+import dev.orderpipe.protocol.partition.HashRange;
 import dev.orderpipe.protocol.record.AccountStatus;
 import dev.orderpipe.protocol.record.AccountType;
 import dev.orderpipe.protocol.record.KillScope;
@@ -24,10 +25,14 @@ import org.jspecify.annotations.Nullable;
  * is 0, empty, null or {@code NULL_VAL}. Money is a count of 0.0001.
  */
 public final class FeedEvent {
-  private final FeedPosition position;
+
   private final EventType type;
   private final Reason reason;
   private final long originalSequence;
+
+  // FeedSubscriber sets these before it passes the event on.
+  FeedPosition position;
+  HashRange range = HashRange.ALL;
 
   // EventDecoder sets these before it returns the event.
   long timestampMicros;
@@ -76,6 +81,11 @@ public final class FeedEvent {
     return position;
   }
 
+  /** Returns the partition that has logged this event, and which its sequence number refers to. */
+  public int getPartition() {
+    return position.partition();
+  }
+
   public long getSequence() {
     return position.sequence();
   }
@@ -114,10 +124,23 @@ public final class FeedEvent {
 
   /** Returns whether this event expires the earlier {@code order}, if that is still open. */
   public boolean expiresOrder(FeedEvent order) {
-    return order.timeInForce != TimeInForce.GTC && expiresDayOrders(order.tradingDay);
+    return order.timeInForce != TimeInForce.GTC
+        && coversAccount(order.account)
+        && expiresDayOrders(order.tradingDay);
   }
 
-  /** Returns whether this event expires the open orders with {@code orderDay} that are not GTC. */
+  /**
+   * Returns false if a split has moved {@code orderAccount} out of the partition of this end of day
+   * or kill switch.
+   */
+  public boolean coversAccount(long orderAccount) {
+    return range.containsAccount(orderAccount);
+  }
+
+  /**
+   * Returns whether this event expires the open orders with {@code orderDay} that are not GTC, of
+   * the accounts that it {@link #coversAccount covers}.
+   */
   public boolean expiresDayOrders(int orderDay) {
     return type == EventType.END_OF_DAY && isEffective() && orderDay <= tradingDay;
   }
@@ -128,6 +151,7 @@ public final class FeedEvent {
    */
   public boolean cancelsOrders(long orderAccount, String orderClient) {
     return isEffective()
+        && coversAccount(orderAccount)
         && switch (type == EventType.MASS_CANCEL ? KillScope.ACCOUNT : cancelScope) {
           case FIRM -> true;
 

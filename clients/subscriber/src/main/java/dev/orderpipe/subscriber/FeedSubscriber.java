@@ -1,57 +1,60 @@
 package dev.orderpipe.subscriber;
 
-import dev.orderpipe.feed.exchange.FeedClient;
-import dev.orderpipe.feed.exchange.FeedReader;
-import dev.orderpipe.feed.format.DecidedEntry;
-import dev.orderpipe.io.system.SystemEnvironment;
-import dev.orderpipe.io.system.scheduling.PollingSettings;
-import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.partition.Split;
+import dev.orderpipe.subscriber.PartitionFeed.Batch;
+import dev.orderpipe.subscriber.PartitionFeed.Item;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads every request and command of one partition with its confirmed decision, in sequence order:
- * first the retained ones, then new ones as they are decided. Node failures cause neither a gap nor
- * a repetition. One thread at a time may use it; its speed has no effect on the cluster. While it
- * is up to date, three daemon threads receive for it, until {@link #close}.
+ * Reads every request and command of one partition, and of those that are split from it, with its
+ * confirmed decision: first the retained ones, then new ones as they are decided. The events of a
+ * partition, and those of an account, come in sequence order. Node failures cause neither a gap nor
+ * a repetition. One thread at a time may use it; its speed has no effect on the cluster. Daemon
+ * threads receive for it, until {@link #close}.
  */
 public final class FeedSubscriber implements AutoCloseable {
-  private static final int MAX_WAIT_MS = 100;
-  private static final Duration RETRY_DELAY = Duration.ofMillis(20);
-  private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(10);
+  /** What the handler has been passed of one partition, and the state of its last read. */
+  private static final class Progress {
+    FeedPosition position;
+    long lastKnownSequence;
+    @Nullable String outageCause;
 
-  private final EventDecoder decoder;
-  private final FeedPosition start;
-  private final SystemEnvironment environment;
-  private final FeedReader reader;
-  private int eventCount;
+    Progress(FeedPosition position) {
+      this.position = position;
+    }
+  }
 
-  private FeedSubscriber(FeedAccess access, FeedPosition start) throws IOException {
-    ClusterConfig config = access.config();
-    access.checkPosition(start);
-    this.start = start;
-    decoder = new EventDecoder(start.clusterId(), start.partition());
-    environment = new SystemEnvironment(PollingSettings.PORTABLE);
-    FeedClient client =
-        new FeedClient(
-            environment, config.getTransportSettings(start.partition()), access.feedKey());
-    reader =
-        new FeedReader(
-            client,
-            start.sequence() + 1,
-            start.digest(),
-            environment.getRandom().nextInt(NodeId.GROUP_SIZE));
-    reader.enableLiveReceivers();
+  private final SortedMap<Integer, Progress> progressByPartition = new TreeMap<>();
+  private final FeedMerger merger = new FeedMerger();
+  private final FeedAccess access;
+  private final PartitionLocator locator;
+
+  /** Null if this subscriber reads the children itself. */
+  private final @Nullable Consumer<Split> splitListener;
+
+  /** The batch at whose item with {@link #nextItemIndex} a handler has thrown. */
+  private @Nullable Batch unfinishedBatch;
+
+  private int nextItemIndex;
+
+  private FeedSubscriber(FeedAccess access, @Nullable Consumer<Split> splitListener) {
+    this.access = access;
+    this.splitListener = splitListener;
+    locator = new PartitionLocator(access);
   }
 
   /** Continues after {@code position}, which must belong to this cluster. Does not block. */
   public static FeedSubscriber openAfter(FeedAccess access, FeedPosition position)
       throws IOException {
-    return new FeedSubscriber(access, position);
+    return new FeedSubscriber(access, null).start(position, /* skipsToOldest= */ false);
   }
 
   /**
@@ -60,24 +63,24 @@ public final class FeedSubscriber implements AutoCloseable {
    * @throws FeedUnavailableException unless two sequencers answer within 10 seconds
    */
   public static FeedSubscriber openAtOldest(FeedAccess access, int partition) throws IOException {
-    FeedSubscriber subscriber = new FeedSubscriber(access, access.getPosition(partition, 0));
-    long startNs = System.nanoTime();
-    try {
-      while (!subscriber.reader.trySkipToRetainedRecord()) {
-        if (System.nanoTime() - startNs > OPEN_TIMEOUT.toNanos()) {
-          throw new FeedUnavailableException(
-              "the feed of partition "
-                  + partition
-                  + " is unavailable: "
-                  + subscriber.reader.getOutageCause());
-        }
-        waitBeforeRetry();
-      }
-      return subscriber;
-    } catch (IOException e) {
-      subscriber.close();
-      throw e;
-    }
+    return new FeedSubscriber(access, null)
+        .start(access.getPosition(partition, 0), /* skipsToOldest= */ true);
+  }
+
+  /**
+   * Like {@link #openAfter}, but reads no child. {@code splitListener} gets each split after the
+   * events that precede it, and may then start a subscriber for the child.
+   */
+  public static FeedSubscriber openPartitionAfter(
+      FeedAccess access, FeedPosition position, Consumer<Split> splitListener) throws IOException {
+    return new FeedSubscriber(access, splitListener).start(position, /* skipsToOldest= */ false);
+  }
+
+  /** Like {@link #openAtOldest} and {@link #openPartitionAfter}. */
+  public static FeedSubscriber openPartitionAtOldest(
+      FeedAccess access, int partition, Consumer<Split> splitListener) throws IOException {
+    return new FeedSubscriber(access, splitListener)
+        .start(access.getPosition(partition, 0), /* skipsToOldest= */ true);
   }
 
   /**
@@ -91,61 +94,119 @@ public final class FeedSubscriber implements AutoCloseable {
    *     to this position
    */
   public int poll(FeedHandler handler) throws IOException {
-    eventCount = 0;
-    reader.pollRecords(MAX_WAIT_MS, entry -> passEvent(entry, handler));
-    if (reader.getOutageCause() != null) {
-      waitBeforeRetry();
+    Batch batch = unfinishedBatch == null ? merger.pollBatch() : unfinishedBatch;
+    if (batch == null) {
+      return 0;
     }
-    return eventCount;
+    unfinishedBatch = batch;
+    Progress progress = Objects.requireNonNull(progressByPartition.get(batch.end().partition()));
+    progress.lastKnownSequence = batch.lastKnownSequence();
+    progress.outageCause = batch.outageCause();
+    int eventCount = passItems(batch, progress, handler);
+    progress.position = batch.end();
+    unfinishedBatch = null;
+    nextItemIndex = 0;
+    return switch (batch.failure()) {
+      case null -> eventCount;
+      case IOException failure -> throw failure;
+      default -> throw (RuntimeException) batch.failure();
+    };
   }
 
   /** Returns where to resume. It also advances over records that are no events, such as queries. */
   public FeedPosition getPosition() {
-    return new FeedPosition(
-        start.clusterId(),
-        start.partition(),
-        reader.getNextSequence() - 1,
-        reader.getPreviousDigest());
+    FeedPosition first = progressByPartition.firstEntry().getValue().position;
+    return first.withOthers(listOtherPositions(first.partition()));
   }
 
   /** Returns how many sequence numbers were known to be waiting at the end of the last poll. */
   public long getBacklog() {
-    return Math.max(0, reader.getLastKnownSequence() - getPosition().sequence());
+    return progressByPartition.values().stream()
+        .mapToLong(
+            progress -> Math.max(0, progress.lastKnownSequence - progress.position.sequence()))
+        .sum();
   }
 
-  /** Returns why no sequencer served the last poll, if none did. */
+  /** Returns why no sequencer served the last read of some partition, if none did. */
   public Optional<String> getOutageCause() {
-    return Optional.ofNullable(reader.getOutageCause());
+    return progressByPartition.values().stream()
+        .filter(progress -> progress.outageCause != null)
+        .map(
+            progress ->
+                (progressByPartition.size() == 1
+                        ? ""
+                        : "partition " + progress.position.partition() + ": ")
+                    + progress.outageCause)
+        .findFirst();
   }
 
   @Override
   public void close() {
-    try (environment) {
-      reader.close();
+    try {
+      merger.close();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot close the feed's connection", e);
     }
   }
 
-  private void passEvent(DecidedEntry entry, FeedHandler handler) throws IOException {
-    FeedEvent event =
-        decoder.decodeEvent(
-            entry.getRecord(),
-            entry.getReasonCode(),
-            entry.getOriginalSequence(),
-            entry.getDigest());
-    if (event != null) {
-      handler.onEvent(event);
-      eventCount++;
+  private FeedSubscriber start(FeedPosition position, boolean skipsToOldest) throws IOException {
+    access.checkPosition(position);
+    try {
+      for (FeedPosition point : position.listPoints()) {
+        addPartition(point, skipsToOldest);
+      }
+      return this;
+    } catch (IOException e) {
+      close();
+      throw e;
     }
   }
 
-  private static void waitBeforeRetry() throws InterruptedIOException {
-    try {
-      Thread.sleep(RETRY_DELAY);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while the feed was unavailable");
+  private void addPartition(FeedPosition start, boolean skipsToOldest) throws IOException {
+    PartitionFeed feed = new PartitionFeed(locator, start);
+    merger.addFeed(feed);
+    List<Split> skippedSplits = skipsToOldest ? feed.skipToOldest() : List.of();
+    progressByPartition.put(start.partition(), new Progress(feed.getPosition()));
+    for (Split split : skippedSplits) {
+      passSplit(split, skipsToOldest);
     }
+  }
+
+  /** The child's position has no digest, because it may not have copied that entry yet. */
+  private void passSplit(Split split, boolean skipsToOldest) throws IOException {
+    if (splitListener != null) {
+      splitListener.accept(split);
+    } else if (!progressByPartition.containsKey(split.child())) {
+      addPartition(access.getPosition(split.child(), split.forkSequence()), skipsToOldest);
+    }
+  }
+
+  private int passItems(Batch batch, Progress progress, FeedHandler handler) throws IOException {
+    int eventCount = 0;
+    List<FeedPosition> others = listOtherPositions(batch.end().partition());
+    for (; nextItemIndex < batch.items().size(); nextItemIndex++) {
+      Item item = batch.items().get(nextItemIndex);
+      FeedEvent event = item.event();
+      if (event == null) {
+        passSplit(Objects.requireNonNull(item.split()), /* skipsToOldest= */ false);
+        others = listOtherPositions(batch.end().partition());
+      } else {
+        event.position = others.isEmpty() ? item.position() : item.position().withOthers(others);
+        handler.onEvent(event);
+        eventCount++;
+      }
+      progress.position = item.position();
+    }
+    return eventCount;
+  }
+
+  private List<FeedPosition> listOtherPositions(int partition) {
+    return progressByPartition.size() == 1
+        ? List.of()
+        : List.copyOf(
+            progressByPartition.values().stream()
+                .map(progress -> progress.position)
+                .filter(position -> position.partition() != partition)
+                .toList());
   }
 }

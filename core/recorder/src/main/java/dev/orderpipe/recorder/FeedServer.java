@@ -1,6 +1,7 @@
 package dev.orderpipe.recorder;
 
 import dev.orderpipe.feed.exchange.FeedEnvelope;
+import dev.orderpipe.feed.exchange.SplitList;
 import dev.orderpipe.feed.exchange.TicketTable;
 import dev.orderpipe.feed.message.FetchRequestDecoder;
 import dev.orderpipe.feed.message.FetchStatus;
@@ -95,6 +96,13 @@ final class FeedServer implements Network.BulkHandler {
   @Override
   public void handle(byte[] bytes, BulkMessage response) throws IOException {
     FetchRequestDecoder request = openRequest(bytes);
+    if (request.listsSplits() != 0) {
+      scratch
+          .get()
+          .encoder
+          .encodeSplits(response, new SplitList(slots.getSplitsSequence(), slots.getSplits()));
+      return;
+    }
     if (request.ticket() == TicketTable.NO_TICKET) {
       scratch.get().encoder.encodeTicket(response, tickets);
       return;

@@ -1,6 +1,7 @@
 package dev.orderpipe.recorder;
 
 import dev.orderpipe.feed.exchange.FeedEnvelope;
+import dev.orderpipe.feed.exchange.SplitList;
 import dev.orderpipe.feed.exchange.TicketTable;
 import dev.orderpipe.feed.format.BlockEncoder;
 import dev.orderpipe.feed.format.RecordBlocks;
@@ -83,6 +84,12 @@ final class ResponseEncoder {
     envelope.beginMessage(message, nextNonce);
     int offset = message.claim(Long.BYTES);
     new Buffer(message.getArray()).putLong(offset, ticket);
+    envelope.signMessage(message);
+  }
+
+  void encodeSplits(BulkMessage message, SplitList splits) {
+    envelope.beginMessage(message, nextNonce);
+    splits.appendTo(message);
     envelope.signMessage(message);
   }
 

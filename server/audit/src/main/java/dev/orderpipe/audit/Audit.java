@@ -24,7 +24,8 @@ public final class Audit {
     boolean hasFiles = false;
     for (int partition = 0; partition < partitionCount; partition++) {
       LocalFiles files = LocalFiles.of(cluster, partition, query::includesSequencer);
-      if (query.includesPartition(partition, partitionCount) && !files.sequencers().isEmpty()) {
+      if (query.includesPartition(partition, cluster.config().getPartitionMap())
+          && !files.sequencers().isEmpty()) {
         partitions.add(files);
         hasFiles |= !files.isEmpty();
       }

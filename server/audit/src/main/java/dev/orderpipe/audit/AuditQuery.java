@@ -2,7 +2,7 @@ package dev.orderpipe.audit;
 
 import dev.orderpipe.audit.HistorySelection.UnprovedFiles;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.protocol.partition.Partitions;
+import dev.orderpipe.protocol.partition.PartitionMap;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.subscriber.FeedEvent;
 import java.util.function.Predicate;
@@ -22,9 +22,10 @@ public record AuditQuery(
     @Nullable String id,
     @Nullable String sequencerName,
     boolean includesUnproved) {
-  boolean includesPartition(int candidate, int partitionCount) {
+  /** An account's earlier rows are in the ancestors of its partition. */
+  boolean includesPartition(int candidate, PartitionMap map) {
     return (partition == null || partition == candidate)
-        && (account == null || Partitions.getPartition(account, partitionCount) == candidate);
+        && (account == null || map.isInSubtree(map.getPartition(account), candidate));
   }
 
   boolean includesSequencer(NodeConfig node) {

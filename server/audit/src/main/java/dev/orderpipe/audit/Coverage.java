@@ -32,6 +32,7 @@ final class Coverage {
   private final List<Gap> gaps = new ArrayList<>();
   private final List<UnprovedRows> unprovedRows = new ArrayList<>();
   private final AuditRange range;
+  private final boolean isChild;
   private long nextSequence;
   private int tradingDay = UNKNOWN_DAY;
 
@@ -49,8 +50,14 @@ final class Coverage {
   private long lastMicros;
 
   Coverage(AuditRange range) {
+    this(range, /* firstOwnSequence= */ 0);
+  }
+
+  /** The records before {@code firstOwnSequence} are those of the partition's parent. */
+  Coverage(AuditRange range, long firstOwnSequence) {
     this.range = range;
-    nextSequence = range.getFirstSequence();
+    isChild = firstOwnSequence > 0;
+    nextSequence = Math.max(range.getFirstSequence(), firstOwnSequence);
     isBeforeFirstDay = nextSequence == 1;
   }
 
@@ -145,7 +152,7 @@ final class Coverage {
       return Optional.of("this machine lacks sequence numbers " + formatGaps(required));
     } else if (range.toSequence().isPresent() && !isFinished() && laterDayCount == 0) {
       return Optional.of("the record ends before sequence number " + nextSequence);
-    } else if (hasStart && firstSelected == 0) {
+    } else if (hasStart && firstSelected == 0 && !(isChild && laterDayCount > 0)) {
       return Optional.of("the record ends before the requested start");
     }
     return Optional.empty();

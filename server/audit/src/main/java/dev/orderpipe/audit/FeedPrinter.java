@@ -1,5 +1,6 @@
 package dev.orderpipe.audit;
 
+import dev.orderpipe.protocol.partition.Split;
 import dev.orderpipe.subscriber.FeedAccess;
 import dev.orderpipe.subscriber.FeedEvent;
 import dev.orderpipe.subscriber.FeedPosition;
@@ -21,11 +22,13 @@ import org.jspecify.annotations.Nullable;
  * Writes the feeds of some partitions as rows, with one thread for each partition.
  *
  * @param start replaces the start of {@code range}, and requires that only its partition is printed
+ * @param followsSplits whether the partitions that are split from the given ones are printed too
  */
 public record FeedPrinter(
     FeedAccess access,
     AuditRange range,
     @Nullable FeedPosition start,
+    boolean followsSplits,
     RowWriter output,
     PrintWriter report) {
   /** Shorter outages, such as a failover, are not reported. */
@@ -67,19 +70,29 @@ public record FeedPrinter(
   }
 
   private FeedSubscriber openFeed(int partition) throws IOException {
-    if (start != null) {
-      return FeedSubscriber.openAfter(access, start);
+    if (start == null && range.fromSequence().isEmpty()) {
+      return openWhenAvailable(partition);
     }
-    return range.fromSequence().isPresent()
-        ? FeedSubscriber.openAfter(
-            access, access.getPosition(partition, range.getFirstSequence() - 1))
-        : openWhenAvailable(partition);
+    FeedPosition position =
+        start != null ? start : access.getPosition(partition, range.getFirstSequence() - 1);
+    return followsSplits
+        ? FeedSubscriber.openAfter(access, position)
+        : FeedSubscriber.openPartitionAfter(access, position, this::reportSplit);
+  }
+
+  private void reportSplit(Split split) {
+    report.printf(
+        "warning: after sequence number %d, some accounts of partition %d continue in partition"
+            + " %d%n",
+        split.forkSequence(), split.parent(), split.child());
   }
 
   private FeedSubscriber openWhenAvailable(int partition) throws IOException {
     for (boolean hasWarned = false; ; hasWarned = true) {
       try {
-        return FeedSubscriber.openAtOldest(access, partition);
+        return followsSplits
+            ? FeedSubscriber.openAtOldest(access, partition)
+            : FeedSubscriber.openPartitionAtOldest(access, partition, this::reportSplit);
       } catch (FeedUnavailableException e) {
         if (!hasWarned) {
           report.println("warning: waiting, because " + e.getMessage());

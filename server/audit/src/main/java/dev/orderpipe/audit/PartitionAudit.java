@@ -3,8 +3,13 @@ package dev.orderpipe.audit;
 import dev.orderpipe.consensus.store.Entry;
 import dev.orderpipe.consensus.store.LogAudit;
 import dev.orderpipe.io.Disk;
+import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.protocol.partition.PartitionMap;
+import dev.orderpipe.protocol.partition.Split;
+import dev.orderpipe.protocol.partition.SplitCommit;
 import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.subscriber.EventDecoder;
 import dev.orderpipe.subscriber.FeedHandler;
 import java.io.IOException;
@@ -18,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Exports the events of one partition from this machine's files. The audit record supplies them. A
@@ -40,11 +46,14 @@ final class PartitionAudit {
   private final PrintWriter report;
   private long lastProgressNs = System.nanoTime();
 
+  /** The child of a split in the record that the configuration lacks. */
+  private @Nullable Split unknownSplit;
+
   PartitionAudit(LocalFiles files, AuditQuery query, PrintWriter report) {
     this.files = files;
     this.query = query;
     this.report = report;
-    coverage = new Coverage(query.range());
+    coverage = new Coverage(query.range(), getMap().getFirstSequence(files.partition()));
   }
 
   /** Returns in which way less was covered than was asked for, if that is so. */
@@ -64,7 +73,13 @@ final class PartitionAudit {
         PartitionEnd end = selectEnd(liveEnd, logs.findEnd(cursor.getLastIndex()));
         EventDecoder decoder =
             new EventDecoder(files.cluster().config().clusterId(), files.partition());
-        EventMerger merger = new EventMerger(cursor, filter, decoder, coverage, handler);
+        EventMerger merger =
+            new EventMerger(
+                cursor,
+                record -> checkSplit(record, end) && filter.test(record),
+                decoder,
+                coverage,
+                handler);
         ReplayedLog log = selectLog(work, logs, digests);
         provePreUpgradeRows(work, log, cursor);
         long replayedSequence = replayLog(work, log, merger);
@@ -74,6 +89,26 @@ final class PartitionAudit {
         return reportCoverage(end, merger.getComparedCount());
       }
     }
+  }
+
+  private PartitionMap getMap() {
+    return files.cluster().config().getPartitionMap();
+  }
+
+  /** Returns false for the record of a split. One after {@code end} has followed the call. */
+  private boolean checkSplit(BatchReader record, PartitionEnd end) {
+    if (record.getSessionId() != Sessions.SEQUENCER
+        || record.isLegacy()
+        || record.getRecordType() != RecordType.SPLIT_COMMITTED) {
+      return true;
+    }
+    Split split = SplitCommit.decodeRecord(record).toSplit(record.getSequence());
+    if (split.child() >= getMap().getPartitionCount()
+        && query.partition() == null
+        && (record.getSequence() <= end.sequence() || end.uncertainty() != null)) {
+      unknownSplit = split;
+    }
+    return false;
   }
 
   private ReplayedLog selectLog(WorkDirectory work, StoppedLogs logs, LoggedDigests digests)
@@ -146,7 +181,12 @@ final class PartitionAudit {
 
   private Optional<String> reportCoverage(PartitionEnd end, long comparedCount) {
     printLine(coverage.describeSelection());
-    Optional<String> shortfall = coverage.findShortfall(end);
+    Optional<String> shortfall =
+        unknownSplit == null
+            ? coverage.findShortfall(end)
+            : Optional.of(
+                "cluster.toml lacks partition %d, which was split off at sequence number %d"
+                    .formatted(unknownSplit.child(), unknownSplit.forkSequence()));
     if (shortfall.isEmpty()) {
       printLine(
           "the hash chain is intact"

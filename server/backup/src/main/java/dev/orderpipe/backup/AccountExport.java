@@ -5,6 +5,7 @@ import dev.orderpipe.audit.OfflineStage;
 import dev.orderpipe.control.state.RestorePoint;
 import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.partition.Split;
 import dev.orderpipe.replica.snapshot.SnapshotStore;
 import dev.orderpipe.stages.risk.RiskStateMachine;
 import dev.orderpipe.storage.StorageSettings;
@@ -16,6 +17,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.apache.commons.csv.CSVPrinter;
 import org.jspecify.annotations.Nullable;
 
@@ -27,13 +31,23 @@ public final class AccountExport {
   /** One partition's exported accounts, as they were after {@code sequence}. */
   public record Summary(int partition, long sequence, long accountCount) {}
 
-  private final Cluster cluster;
   private final CSVPrinter accountOutput;
   private final @Nullable CSVPrinter positionOutput;
 
+  /** The partitions that remain to be exported, with their required sequence numbers. */
+  private final NavigableMap<Integer, Long> requiredSequences = new TreeMap<>();
+
+  private final int knownCount;
+  private Cluster cluster;
+
   private AccountExport(
-      Cluster cluster, CSVPrinter accountOutput, @Nullable CSVPrinter positionOutput) {
+      Cluster cluster, CSVPrinter accountOutput, @Nullable CSVPrinter positionOutput)
+      throws IOException {
     this.cluster = cluster;
+    knownCount = cluster.config().getPartitionCount();
+    for (int partition = 0; partition < knownCount; partition++) {
+      requiredSequences.put(partition, LivePartition.fetchRequiredSequence(cluster, partition));
+    }
     this.accountOutput = accountOutput;
     this.positionOutput = positionOutput;
   }
@@ -41,7 +55,7 @@ public final class AccountExport {
   /** Includes every decision that precedes the call. The files are opened only on success. */
   public static List<Summary> writeAccounts(Cluster cluster, Path file, @Nullable Path positionFile)
       throws IOException {
-    List<Long> requiredSequences = LivePartition.fetchRequiredSequences(cluster);
+
     List<Summary> summaries = new ArrayList<>();
     Path workDirectory = Files.createTempDirectory("orderpipe-accounts-");
     try {
@@ -52,11 +66,12 @@ public final class AccountExport {
         accounts.printRecord(AccountRows.ACCOUNT_HEADER);
         positions.printRecord(AccountRows.POSITION_HEADER);
         AccountExport export =
-            new AccountExport(cluster, accounts, positionFile == null ? null : positions);
-        for (int partition = 0; partition < requiredSequences.size(); partition++) {
+            new AccountExport(
+                cluster.withCurrentSplits(), accounts, positionFile == null ? null : positions);
+        while (!export.requiredSequences.isEmpty()) {
+          Map.Entry<Integer, Long> next = export.requiredSequences.pollFirstEntry();
           Path snapshot = workDirectory.resolve("snapshot");
-          summaries.add(
-              export.writePartition(partition, requiredSequences.get(partition), snapshot));
+          summaries.add(export.writePartition(next.getKey(), next.getValue(), snapshot));
           FileTrees.deleteTree(snapshot);
         }
       }
@@ -82,6 +97,7 @@ public final class AccountExport {
                 source.fetchSnapshot(Role.RISK, newest, snapshots);
                 return newest;
               });
+      addNewChildren(partition, point);
       AccountRows rows =
           new AccountRows(partition, point.getSequence(), accountOutput, positionOutput);
       try (OfflineStage risk =
@@ -92,7 +108,19 @@ public final class AccountExport {
       return new Summary(
           partition,
           point.getSequence(),
-          rows.writeRows(point.getAccountCount(), cluster.config().getPartitionCount()));
+          rows.writeRows(point.getAccountCount(), point.getRange()));
+    }
+  }
+
+  /**
+   * A child that has forked during the export is needed only if {@code point} lacks its accounts.
+   */
+  private void addNewChildren(int partition, RestorePoint point) throws IOException {
+    cluster = cluster.awaitMapVersion(point.getSplits().getMapVersion());
+    for (Split split : point.getSplits().listSplits()) {
+      if (split.parent() == partition && split.child() >= knownCount) {
+        requiredSequences.put(split.child(), split.forkSequence() + 1);
+      }
     }
   }
 

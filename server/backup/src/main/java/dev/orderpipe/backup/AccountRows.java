@@ -4,7 +4,7 @@ import dev.orderpipe.audit.SpreadsheetText;
 import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Money;
 import dev.orderpipe.protocol.Quantities;
-import dev.orderpipe.protocol.partition.Partitions;
+import dev.orderpipe.protocol.partition.HashRange;
 import dev.orderpipe.protocol.record.AccountStatus;
 import dev.orderpipe.protocol.record.AccountType;
 import dev.orderpipe.stages.risk.AccountVisitor;
@@ -98,10 +98,10 @@ final class AccountRows implements AccountVisitor {
    * Writes the partition's numbers up to {@code maxNumber}, and then its names. Returns their
    * count.
    */
-  long writeRows(long maxNumber, int partitionCount) throws IOException {
+  long writeRows(long maxNumber, HashRange range) throws IOException {
     long rowCount = namedStates.size();
     for (long account = 1; account <= maxNumber; account++) {
-      if (Partitions.getPartition(account, partitionCount) == partition) {
+      if (range.containsAccount(account)) {
         writeAccount(Long.toString(account), statesByNumber.getOrDefault(account, UNUSED));
         rowCount++;
       }

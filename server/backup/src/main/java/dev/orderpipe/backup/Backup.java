@@ -11,6 +11,7 @@ import dev.orderpipe.supervisor.GatewayLock;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,19 @@ public final class Backup {
   private final Cluster cluster;
   private final ClusterDirectory directory;
   private final Consumer<String> report;
+
+  /**
+   * A checkpoint follows a split that the configuration lacks, so it has only half of the state.
+   */
+  private static final class UnknownSplitException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final int mapVersion;
+
+    UnknownSplitException(int mapVersion) {
+      this.mapVersion = mapVersion;
+    }
+  }
 
   private record Copy(RestorePoint point, RecordUpdater.Result record) {}
 
@@ -53,33 +67,68 @@ public final class Backup {
     try (Closeable _ = ConfigurationCopy.lockBackup(directory)) {
       // Another cluster's first backup may have ended just before the lock was taken.
       ConfigurationCopy.checkOwner(directory, cluster.config().clusterId());
-      return new Backup(cluster, new ClusterDirectory(directory), report).copyCluster();
+      Cluster current = cluster.withCurrentSplits();
+      while (true) {
+        try {
+          return new Backup(current, new ClusterDirectory(directory), report).copyCluster();
+        } catch (UnknownSplitException e) {
+          current = current.awaitMapVersion(e.mapVersion);
+          report.accept("A split has added a partition, so the backup starts again.");
+        }
+      }
     }
   }
 
   private List<String> copyCluster() throws IOException {
     List<Long> requiredSequences = new ArrayList<>(LivePartition.fetchRequiredSequences(cluster));
+    int savedVersion = PartitionBackup.readMapVersion(directory.path());
     for (int partition = 0; partition < requiredSequences.size(); partition++) {
       try (LivePartition source = new LivePartition(cluster, partition);
-          PartitionBackup target = new PartitionBackup(directory.path(), partition)) {
+          PartitionBackup target = new PartitionBackup(directory.path(), partition, savedVersion)) {
         long savedSequence = target.checkHistory(source.getRecord());
         requiredSequences.set(partition, Math.max(savedSequence, requiredSequences.get(partition)));
       }
     }
+    // Until every partition has a restore point for a newer map, the older map stays in force.
+    boolean switchesMap =
+        Files.exists(directory.getConfigFile()) && savedVersion != getMapVersion();
+    if (!switchesMap) {
+      ConfigurationCopy.saveConfiguration(cluster, directory.path());
+    }
     Path source = cluster.directory().path();
-    ConfigurationCopy.saveConfiguration(
-        source, directory.path(), GatewayLock.isHeld(source), report);
+    ClientCopy.saveClients(source, directory.path(), GatewayLock.isHeld(source), report);
     PreUpgradeCopy.copyFiles(cluster.config().getNodes(), cluster.directory(), directory);
     for (int partition = 0; partition < requiredSequences.size(); partition++) {
       copyPartition(partition, requiredSequences.get(partition));
+      if (!switchesMap) {
+        deleteOlderState(partition);
+      }
+    }
+    if (switchesMap) {
+      ConfigurationCopy.saveConfiguration(cluster, directory.path());
+      for (int partition = 0; partition < requiredSequences.size(); partition++) {
+        deleteOlderState(partition);
+      }
     }
     sizes.raiseSizes(directory, report);
     return omissions;
   }
 
+  private int getMapVersion() {
+    return cluster.config().getPartitionMap().getVersion();
+  }
+
+  private void deleteOlderState(int partition) throws IOException {
+    try (PartitionBackup target =
+        new PartitionBackup(directory.path(), partition, getMapVersion())) {
+      target.deleteOlderState();
+    }
+  }
+
   private void copyPartition(int partition, long requiredSequence) throws IOException {
     try (LivePartition source = new LivePartition(cluster, partition);
-        PartitionBackup target = new PartitionBackup(directory.path(), partition)) {
+        PartitionBackup target =
+            new PartitionBackup(directory.path(), partition, getMapVersion())) {
       RecordUpdater updater = new RecordUpdater(target.getDisk(Role.SEQUENCER), source.getRecord());
       Copy copy =
           source.copyCheckpoint(
@@ -91,9 +140,12 @@ public final class Backup {
     }
   }
 
-  private static Copy copyCheckpoint(
+  private Copy copyCheckpoint(
       RestorePoint point, LivePartition source, PartitionBackup target, RecordUpdater updater)
       throws IOException {
+    if (point.getSplits().getMapVersion() > getMapVersion()) {
+      throw new UnknownSplitException(point.getSplits().getMapVersion());
+    }
     for (Role role : Role.STAGES) {
       source.fetchSnapshot(role, point, target.openSnapshots(role));
     }

@@ -3,10 +3,12 @@ package dev.orderpipe.backup;
 import dev.orderpipe.io.system.disk.Directories;
 import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -49,13 +51,14 @@ final class ConfigurationCopy {
     return new FileDisk(backup);
   }
 
-  /** Replaces each file of {@code backup} atomically. */
-  static void saveConfiguration(
-      Path cluster, Path backup, boolean hasRunningGateway, Consumer<String> report)
-      throws IOException {
+  /**
+   * Replaces the {@code cluster.toml} of {@code backup} atomically, by one with all known splits.
+   */
+  static void saveConfiguration(Cluster cluster, Path backup) throws IOException {
     Directories.createDurably(PartitionBackup.getPartitionDirectory(backup, 0));
-    replaceFile(new ClusterDirectory(cluster).getConfigFile(), backup);
-    ClientCopy.saveClients(cluster, backup, hasRunningGateway, report);
+    writeFile(
+        new ClusterDirectory(backup).getConfigFile(),
+        cluster.directory().readConfigText(cluster.config()).getBytes(StandardCharsets.UTF_8));
   }
 
   static void restoreConfiguration(Path backup, Path cluster, Consumer<String> report)

@@ -114,16 +114,27 @@ final class LivePartition implements AutoCloseable {
   }
 
   /**
-   * Returns, by partition, the sequence number from which a checkpoint has every decision so far.
+   * Returns, by partition, the sequence number from which a checkpoint has every decision and every
+   * known split so far.
    */
   static List<Long> fetchRequiredSequences(Cluster cluster) throws IOException {
     List<Long> sequences = new ArrayList<>();
     for (int partition = 0; partition < cluster.config().getPartitionCount(); partition++) {
-      try (LivePartition source = new LivePartition(cluster, partition)) {
-        sequences.add(source.fetchPosition().lastChangeSequence());
-      }
+      sequences.add(fetchRequiredSequence(cluster, partition));
     }
     return sequences;
+  }
+
+  static long fetchRequiredSequence(Cluster cluster, int partition) throws IOException {
+    long splitSequence =
+        cluster.config().getPartitionMap().getSplits().stream()
+            .filter(split -> split.parent() == partition || split.child() == partition)
+            .mapToLong(split -> split.forkSequence() + 1)
+            .max()
+            .orElse(0);
+    try (LivePartition source = new LivePartition(cluster, partition)) {
+      return Math.max(splitSequence, source.fetchPosition().lastChangeSequence());
+    }
   }
 
   /** Returns the highest sequence number and the newest checkpoint that a majority reports. */

@@ -8,6 +8,7 @@ import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.migration.sequencer.LegacySnapshot;
 import dev.orderpipe.protocol.Checksums;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.replica.snapshot.SnapshotCopies;
 import dev.orderpipe.replica.snapshot.SnapshotStore;
 import dev.orderpipe.supervisor.storage.PreUpgradeFiles;
@@ -32,9 +33,28 @@ final class PartitionBackup implements Closeable {
 
   private final Map<Role, FileDisk> disks = new EnumMap<>(Role.class);
   private final Path directory;
+  private final String pointName;
 
-  PartitionBackup(Path backupDirectory, int partition) {
+  /** Uses the restore point that belongs to the backup's {@code cluster.toml}. */
+  PartitionBackup(Path backupDirectory, int partition) throws IOException {
+    this(backupDirectory, partition, readMapVersion(backupDirectory));
+  }
+
+  /**
+   * Each version of the partition map has its own restore points, so that replacing {@code
+   * cluster.toml} switches all partitions at once.
+   */
+  PartitionBackup(Path backupDirectory, int partition, int mapVersion) {
     directory = getPartitionDirectory(backupDirectory, partition);
+    pointName = POINT_NAME + (mapVersion == 0 ? "" : "-" + mapVersion);
+  }
+
+  /** Returns 0 for an empty directory. */
+  static int readMapVersion(Path backupDirectory) throws IOException {
+    ClusterDirectory backup = new ClusterDirectory(backupDirectory);
+    return Files.exists(backup.getConfigFile())
+        ? backup.readConfig().getPartitionMap().getVersion()
+        : 0;
   }
 
   static Path getPartitionDirectory(Path backupDirectory, int partition) {
@@ -93,7 +113,7 @@ final class PartitionBackup implements Closeable {
   /** Returns the restore point in the format of the release that wrote it. Takes no lock. */
   byte[] readSequencerSnapshot() throws IOException {
     try {
-      return readChecksummedFile(POINT_NAME);
+      return readChecksummedFile(pointName);
     } catch (NoSuchFileException e) {
       throw new IOException(directory + " holds no completed backup", e);
     }
@@ -135,9 +155,19 @@ final class PartitionBackup implements Closeable {
     getDisk(Role.SEQUENCER).replaceFile(name, name + ".tmp", bytes.array());
   }
 
-  /** Switches atomically to {@code point}, whose snapshots are durable, and deletes older ones. */
+  /** Switches atomically to {@code point}, whose snapshots are durable. */
   void commitRestorePoint(RestorePoint point) throws IOException {
-    writeChecksummedFile(POINT_NAME, point.getEncodedState());
+    writeChecksummedFile(pointName, point.getEncodedState());
+  }
+
+  /** Deletes the other restore points, and the snapshots before this one. */
+  void deleteOlderState() throws IOException {
+    Disk disk = getDisk(Role.SEQUENCER);
+    for (String name : disk.listFiles()) {
+      if (name.startsWith(POINT_NAME) && !name.equals(pointName)) {
+        disk.delete(name);
+      }
+    }
     long index = readRestorePoint().getCheckpoint().index();
     for (Role role : Role.STAGES) {
       SnapshotCopies.deleteSnapshotsBefore(openSnapshots(role), index);

@@ -22,7 +22,10 @@ final class RequiredDays {
   static Optional<String> describeGap(
       RestorePoint point, RecordChain chain, Disk record, Cluster backup, int partition)
       throws IOException {
-    if (chain.coversRequiredDays()) {
+    // A child's earlier rows are in the record of its parent.
+    if (chain.coversRequiredDays()
+        || chain.getFirstSequence()
+            <= backup.config().getPartitionMap().getFirstSequence(partition)) {
       return Optional.empty();
     }
     long lastSequence = chain.getFirstSequence() - 1;

@@ -86,6 +86,10 @@ public final class Restore {
   }
 
   private void installData(Cluster cluster) throws IOException {
+    if (!backup.readConfig().getPartitionMap().equals(cluster.config().getPartitionMap())) {
+      throw CommandException.forFailure(
+          "a split has added a partition meanwhile; repeat the command");
+    }
     for (int partition = 0; partition < cluster.config().getPartitionCount(); partition++) {
       try (WorkDirectory work = new WorkDirectory()) {
         restorePartition(work, cluster, partition);

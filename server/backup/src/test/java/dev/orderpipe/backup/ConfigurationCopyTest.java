@@ -186,7 +186,8 @@ class ConfigurationCopyTest {
   }
 
   private void saveConfiguration() throws IOException {
-    ConfigurationCopy.saveConfiguration(cluster, backup, hasRunningGateway, messages::add);
+    ConfigurationCopy.replaceFile(cluster.resolve("cluster.toml"), backup);
+    ClientCopy.saveClients(cluster, backup, hasRunningGateway, messages::add);
   }
 
   private List<Path> backUpAndRestoreClients() throws IOException {

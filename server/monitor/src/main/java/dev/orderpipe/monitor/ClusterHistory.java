@@ -35,10 +35,11 @@ final class ClusterHistory {
   ClusterView addStatus(ClusterStatus status, Instant now) {
     Duration interval = Duration.between(time, now);
     time = now;
-    List<NodeSummary> baseline = previousNodes.isEmpty() ? status.nodes() : previousNodes;
+
     List<PartitionView> partitions = new ArrayList<>();
     for (int start = 0; start < status.nodes().size(); start += NodeId.COUNT) {
       int end = start + NodeId.COUNT;
+      List<NodeSummary> baseline = end <= previousNodes.size() ? previousNodes : status.nodes();
       partitions.add(
           PartitionView.of(
               status.partitions().get(partitions.size()),
@@ -48,6 +49,11 @@ final class ClusterHistory {
     }
     previousPartitions.forEach(
         before -> comparePartition(before, partitions.get(before.partition())));
+    for (int partition = previousPartitions.size();
+        partition > 0 && partition < partitions.size();
+        partition++) {
+      addEvent("a split has added partition " + partition);
+    }
     previousNodes = status.nodes();
     previousPartitions = partitions;
     return new ClusterView(

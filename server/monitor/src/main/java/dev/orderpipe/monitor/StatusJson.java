@@ -12,6 +12,8 @@ import dev.orderpipe.node.status.SiteStatus;
 import dev.orderpipe.node.status.SummaryMetrics;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.protocol.partition.PartitionMap;
+import dev.orderpipe.protocol.partition.Split;
 import dev.orderpipe.protocol.site.Timeline;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.PidFile;
@@ -21,6 +23,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Prints a cluster's status as JSON. */
 public final class StatusJson {
@@ -73,6 +76,11 @@ public final class StatusJson {
     json.writeNumberField("partition", partition.partition());
     json.writeStringField("state", partition.state().toString());
     json.writeStringField("cause", partition.cause());
+    PartitionMap map = cluster.config().getPartitionMap();
+    json.writeStringField("hash_range", map.getRange(partition.partition()).toString());
+    Optional<Split> origin = map.findOrigin(partition.partition());
+    json.writeObjectField("parent", origin.map(Split::parent).orElse(null));
+    json.writeObjectField("fork_sequence", origin.map(Split::forkSequence).orElse(null));
     json.writeObjectField(
         "trading_day", partition.tradingDay() == 0 ? null : partition.tradingDay());
     json.writeNumberField("trading_day_sequence", partition.tradingDaySequence());

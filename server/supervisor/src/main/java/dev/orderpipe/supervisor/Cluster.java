@@ -4,6 +4,7 @@ import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.io.system.disk.Directories;
 import dev.orderpipe.io.system.scheduling.PollingSettings;
 import dev.orderpipe.node.memory.MemoryBudget;
+import dev.orderpipe.node.split.SplitClient;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.ReportContent;
 import dev.orderpipe.node.status.StatusQuery;
@@ -17,6 +18,7 @@ import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.storage.NodeStorage;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.FileTrees;
+import dev.orderpipe.supervisor.support.Polling;
 import dev.orderpipe.tuning.HostMemory;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -31,6 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /** A cluster directory and its configuration. */
 public record Cluster(ClusterDirectory directory, ClusterConfig config) {
+  private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(10);
+
   /** Fails if the configuration contradicts the data on this machine. */
   public static Cluster open(ClusterDirectory directory) throws IOException {
     Cluster cluster = new Cluster(directory, directory.readConfig());
@@ -90,6 +94,40 @@ public record Cluster(ClusterDirectory directory, ClusterConfig config) {
         storage.getDisks().acceptDataLoss(node.id().role());
       }
     }
+  }
+
+  /** Adds the splits that the nodes report. It needs the operator key, and changes no file. */
+  public Cluster withCurrentSplits() throws IOException {
+    if (!Files.isReadable(directory.getKeyFiles().getClientKeyFile(Principals.OPERATOR))) {
+      return this;
+    }
+    Key key = directory.getKeyFiles().readClientKey(Principals.OPERATOR);
+    try (SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE)) {
+      SplitClient client =
+          new SplitClient(
+              environment,
+              key,
+              (agent, condition) -> {
+                while (!condition.getAsBoolean()) {
+                  environment.runCycle(agent);
+                }
+              });
+      return new Cluster(directory, client.discoverSplits(config).config());
+    }
+  }
+
+  /** Like {@link #withCurrentSplits}, but fails unless the result has {@code mapVersion} splits. */
+  public Cluster awaitMapVersion(int mapVersion) throws IOException {
+    return config.getPartitionMap().getVersion() >= mapVersion
+        ? this
+        : Polling.waitForValue(
+                DISCOVERY_TIMEOUT,
+                this::withCurrentSplits,
+                cluster -> cluster.config.getPartitionMap().getVersion() >= mapVersion)
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        "cluster.toml lacks a split, and its partition does not answer"));
   }
 
   public ClusterStatus queryStatus() throws IOException {

@@ -60,6 +60,14 @@ final class ClusterFixture {
     runCommand("init", arguments.toArray(String[]::new)).assertExitCode(0);
   }
 
+  /** Creates one partition, and reserves the ports for the children of splits. */
+  void initializeWithSparePorts(int sparePartitionCount, String... options) throws Exception {
+    List<String> arguments = new ArrayList<>(List.of(options));
+    arguments.add(
+        "--base-port=" + PortReservations.reservePorts((1 + sparePartitionCount) * PORT_COUNT));
+    runCommand("init", arguments.toArray(String[]::new)).assertExitCode(0);
+  }
+
   void setLimit(String key, long value) throws IOException {
     Path config = directory.getConfigFile();
     Files.writeString(

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The whole state of a {@link DemoExchange}, which keeps it in one file. */
 final class DemoBook implements Serializable {
-  private static final long serialVersionUID = 1;
+  private static final long serialVersionUID = 2;
 
   /** An order with an open quantity. */
   static final class Order implements Serializable {
@@ -71,8 +71,8 @@ final class DemoBook implements Serializable {
   final HashMap<String, BigDecimal> pricesBySymbol = new HashMap<>();
   final ArrayList<VenueReport> unacknowledgedReports = new ArrayList<>();
 
-  /** The sequence number of the last event that the exchange has handled. */
-  long lastSequence;
+  /** By partition, the sequence number of the last event that the exchange has handled. */
+  final HashMap<Integer, Long> lastSequences = new HashMap<>();
 
   private final LinkedHashSet<Order> orders = new LinkedHashSet<>();
   private final HashMap<Name, Order> ordersByName = new HashMap<>();

@@ -33,7 +33,11 @@ public final class DemoExchange implements Exchange {
   private final IntSupplier currentDay;
   private final PrintStream output;
 
-  /** The number of reports for the event {@code book.lastSequence}. */
+  // The current event.
+  private int eventPartition;
+  private long eventSequence;
+
+  /** The number of reports for that event. */
   private int reportCount;
 
   private boolean hasUnsavedChanges;
@@ -107,7 +111,9 @@ public final class DemoExchange implements Exchange {
           .forEach(order -> closeOrder("cancelled", order));
       book.listOrders(
               order ->
-                  order.timeInForce != TimeInForce.GTC && event.expiresDayOrders(order.tradingDay))
+                  order.timeInForce != TimeInForce.GTC
+                      && event.coversAccount(order.account)
+                      && event.expiresDayOrders(order.tradingDay))
           .forEach(order -> closeOrder("expired", order));
     }
   }
@@ -138,10 +144,12 @@ public final class DemoExchange implements Exchange {
 
   /** Returns false if {@code event} was handled before. */
   private boolean beginEvent(FeedEvent event) {
-    if (event.getSequence() <= book.lastSequence) {
+    if (event.getSequence() <= book.lastSequences.getOrDefault(event.getPartition(), 0L)) {
       return false;
     }
-    book.lastSequence = event.getSequence();
+    book.lastSequences.put(event.getPartition(), event.getSequence());
+    eventSequence = event.getSequence();
+    eventPartition = event.getPartition();
     reportCount = 0;
     hasUnsavedChanges = true;
     return true;
@@ -192,7 +200,11 @@ public final class DemoExchange implements Exchange {
       int subjectDay,
       BigDecimal quantity,
       BigDecimal price) {
-    String id = "EXEC-" + book.lastSequence + (++reportCount == 1 ? "" : "-" + reportCount);
+    String id =
+        "EXEC-"
+            + (eventPartition == 0 ? "" : "P" + eventPartition + "-")
+            + eventSequence
+            + (++reportCount == 1 ? "" : "-" + reportCount);
     book.unacknowledgedReports.add(
         new VenueReport(
             kind,

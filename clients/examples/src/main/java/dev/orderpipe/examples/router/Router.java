@@ -26,11 +26,14 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Follows one partition's feed, passes open orders to an exchange, and reports what that does with
- * them.
+ * Follows the feed of one partition and of those split from it, passes open orders to an exchange,
+ * and reports what that does with them.
  */
 public final class Router {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  /** A sequence number alone is not unique after a split. */
+  private record OrderKey(long account, long sequence) {}
 
   private final FeedSubscriber feed;
   private final GatewayClient client;
@@ -79,7 +82,7 @@ public final class Router {
     feed.poll(events::add);
     // A retry carries the original's outcome, but must not reach the exchange a second time.
     events.removeIf(event -> !event.isEffective());
-    Map<Long, OrderState> openOrders = queryOpenOrders(events);
+    Map<OrderKey, OrderState> openOrders = queryOpenOrders(events);
     events.forEach(event -> routeEvent(event, openOrders));
     submitReports(exchange.fetchReports());
     exchange.acknowledgeReports();
@@ -90,10 +93,12 @@ public final class Router {
    * follow the cancel that ended its order, and be late.
    */
   private void submitReports(List<VenueReport> reports) throws InterruptedException {
-    Map<Long, Integer> countsByOrder = new HashMap<>();
+    Map<OrderKey, Integer> countsByOrder = new HashMap<>();
     Map<Integer, List<VenueReport>> rounds = new TreeMap<>();
     for (VenueReport report : reports) {
-      int round = countsByOrder.merge(report.orderSequence(), 1, Integer::sum);
+      int round =
+          countsByOrder.merge(
+              new OrderKey(report.account(), report.orderSequence()), 1, Integer::sum);
       rounds.computeIfAbsent(round, _ -> new ArrayList<>()).add(report);
     }
     for (List<VenueReport> round : rounds.values()) {
@@ -114,21 +119,19 @@ public final class Router {
   }
 
   /**
-   * Returns the state of each order that is still open, by its sequence number. An event can be
-   * old, and its order cancelled, filled or expired further on in the feed.
+   * Returns the state of each order that is still open. An event can be old, and its order
+   * cancelled, filled or expired further on in the feed.
    */
-  private Map<Long, OrderState> queryOpenOrders(List<FeedEvent> events)
+  private Map<OrderKey, OrderState> queryOpenOrders(List<FeedEvent> events)
       throws InterruptedException {
-    Map<Long, OrderState> openOrders = new HashMap<>();
-    List<Request> queries =
-        events.stream()
-            .filter(event -> event.getType() == EventType.ORDER)
-            .map(Router::createQuery)
-            .toList();
-    for (Result result : submitUntilAnswered(queries)) {
-      OrderState order = result.getOrderState();
+    Map<OrderKey, OrderState> openOrders = new HashMap<>();
+    List<FeedEvent> orders =
+        events.stream().filter(event -> event.getType() == EventType.ORDER).toList();
+    List<Result> results = submitUntilAnswered(orders.stream().map(Router::createQuery).toList());
+    for (int index = 0; index < orders.size(); index++) {
+      OrderState order = results.get(index).getOrderState();
       if (order != null && order.decimalOpenQuantity().signum() > 0) {
-        openOrders.put(order.sequence(), order);
+        openOrders.put(new OrderKey(orders.get(index).getAccount(), order.sequence()), order);
       }
     }
     return openOrders;
@@ -162,10 +165,10 @@ public final class Router {
     return result;
   }
 
-  private void routeEvent(FeedEvent event, Map<Long, OrderState> openOrders) {
+  private void routeEvent(FeedEvent event, Map<OrderKey, OrderState> openOrders) {
     switch (event.getType()) {
       case ORDER -> {
-        OrderState state = openOrders.get(event.getSequence());
+        OrderState state = openOrders.get(new OrderKey(event.getAccount(), event.getSequence()));
         if (state != null) {
           exchange.sendOrder(event, state);
         }

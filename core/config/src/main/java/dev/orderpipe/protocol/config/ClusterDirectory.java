@@ -54,13 +54,31 @@ public record ClusterDirectory(Path path) {
    */
   public int appendSplits(ClusterConfig config) throws IOException {
     String text = Files.readString(getConfigFile());
-    // Parsing would look up host names, and a supervisor calls this every second.
-    int storedCount = (int) PARTITION_HEADER.matcher(text).results().count();
-    if (storedCount >= config.getPartitionCount()) {
-      return storedCount;
+    int storedCount = countPartitions(text);
+    if (storedCount < config.getPartitionCount()) {
+      replaceConfigText(extendText(text, config));
     }
+    return Math.max(storedCount, config.getPartitionCount());
+  }
+
+  /** Returns the text of the configuration file, with exactly the partitions of {@code config}. */
+  public String readConfigText(ClusterConfig config) throws IOException {
+    String text = Files.readString(getConfigFile());
+    return countPartitions(text) > config.getPartitionCount()
+        ? ConfigFormatter.formatConfig(config)
+        : extendText(text, config);
+  }
+
+  /** Parsing would look up host names, and a supervisor calls this every second. */
+  private static int countPartitions(String text) {
+    return (int) PARTITION_HEADER.matcher(text).results().count();
+  }
+
+  private String extendText(String text, ClusterConfig config) throws IOException {
     StringBuilder extended = new StringBuilder(text);
-    for (int partition = storedCount; partition < config.getPartitionCount(); partition++) {
+    for (int partition = countPartitions(text);
+        partition < config.getPartitionCount();
+        partition++) {
       extended.append(ConfigFormatter.formatPartition(config, partition));
     }
     if (!ConfigParser.parseConfig(getConfigFile().toString(), extended.toString())
@@ -68,8 +86,7 @@ public record ClusterDirectory(Path path) {
         .equals(config.getPartitionMap())) {
       throw new ConfigException(getConfigFile() + " has other partitions than the cluster");
     }
-    replaceConfigText(extended.toString());
-    return config.getPartitionCount();
+    return extended.toString();
   }
 
   /** Replaces the configuration file atomically, and keeps its permissions. */

@@ -2,6 +2,7 @@ package dev.orderpipe.control.state;
 
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.TradingDays;
+import dev.orderpipe.protocol.partition.HashRange;
 import dev.orderpipe.protocol.site.SiteMap;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -66,6 +67,11 @@ public final class RestorePoint {
 
   public long getSequence() {
     return state.getLastSequence();
+  }
+
+  /** Returns the hashes that the partition owns at this point. */
+  public HashRange getRange() {
+    return getSplits().getRange(Objects.requireNonNull(state.getSettings()));
   }
 
   public long getAccountCount() {

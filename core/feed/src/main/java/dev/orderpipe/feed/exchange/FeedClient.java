@@ -11,12 +11,15 @@ import dev.orderpipe.io.Network;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.transport.TransportSettings;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -66,6 +69,8 @@ public final class FeedClient {
 
   /** The end of the range of {@link #fetchRange}, or 0. */
   private long rangeEndSequence;
+
+  private boolean listsSplits;
 
   public FeedClient(Environment environment, TransportSettings settings, Key feedKey) {
     this(
@@ -166,6 +171,31 @@ public final class FeedClient {
     }
   }
 
+  /** Returns the splits of the first sequencer that has committed {@code sequence}. */
+  public SplitList fetchSplits(long sequence) throws IOException {
+    List<String> causes = new ArrayList<>();
+    listsSplits = true;
+    try {
+      for (NodeId sequencer : NodeId.getGroup(Role.SEQUENCER)) {
+        try {
+          sendRequest(
+              getAddress(sequencer.slot()), sequence, /* maxWaitMs= */ 0, TicketTable.NO_TICKET);
+          readResponse();
+          SplitList list = SplitList.readFrom(response);
+          if (list.lastSequence() >= sequence) {
+            return list;
+          }
+          causes.add(sequencer + ": has committed only through " + list.lastSequence());
+        } catch (IOException e) {
+          causes.add(sequencer + ": " + e.getMessage());
+        }
+      }
+    } finally {
+      listsSplits = false;
+    }
+    throw new IOException(String.join("; ", causes));
+  }
+
   private Answer fetchWithTicket(
       InetSocketAddress sequencer, long sequence, int maxWaitMs, long ticket) throws IOException {
     sendRequest(sequencer, sequence, maxWaitMs, ticket);
@@ -188,7 +218,8 @@ public final class FeedClient {
         .maxWaitMs(maxWaitMs)
         .ticket(ticket)
         .redundant(Flags.encode(isRedundant))
-        .lastSequence(rangeEndSequence);
+        .lastSequence(rangeEndSequence)
+        .listsSplits(Flags.encode(listsSplits));
     requests.signMessage(request);
     stream = environment.getNetwork().startExchange(sequencer, request.toByteArray(), timeoutMs);
   }

@@ -160,6 +160,7 @@ public final class SiteAgent implements SlotChannel.SiteListener {
   }
 
   private void adoptMap(SiteMap map) {
+    splits.publishSplits();
     if (committed.getSites().isUnforkedChild()) {
       return; // The map has the parent's nodes.
     }

@@ -57,6 +57,8 @@ public final class SplitAgent {
   private final ClusterMonitor monitor;
   private final AuditRecord auditRecord;
   private final Environment environment;
+  private List<SplitUpdate> publishedSplits = List.of();
+  private long publishedVersion;
   private long trackedAttempt;
   private @Nullable LoadSampler sampler;
   private @Nullable ParentStatus parentStatus;
@@ -83,6 +85,7 @@ public final class SplitAgent {
 
   /** Is called after {@code committed} has applied the entry. */
   public void onEntry(Buffer payload, int offset, int length) {
+    publishSplits();
     if (trackPendingPlan().exists() && sampler != null) {
       sampler.addBatch(payload, offset, length);
     }
@@ -107,6 +110,19 @@ public final class SplitAgent {
       case ChildStatus status -> onChildStatus(status, source);
       default -> {}
     }
+  }
+
+  /** Lets the feed's threads name the children to subscribers. */
+  void publishSplits() {
+    SplitState splits = committed.getSplits();
+    if (splits.getVersion() != publishedVersion) {
+      publishedVersion = splits.getVersion();
+      publishedSplits =
+          splits.listSplits().stream()
+              .map(split -> findSplit(split.child()).orElse(new SplitUpdate(split, Site.NONE)))
+              .toList();
+    }
+    channel.setSplits(publishedSplits, committed.getLastSequence());
   }
 
   /** Only {@code config} has the addresses of a site that was created after the split. */

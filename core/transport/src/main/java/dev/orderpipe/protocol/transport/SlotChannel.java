@@ -15,6 +15,7 @@ import dev.orderpipe.protocol.slot.SlotMessage.TableRequest;
 import dev.orderpipe.protocol.slot.SlotMessage.TableUpdate;
 import dev.orderpipe.protocol.slot.SlotTable;
 import dev.orderpipe.protocol.slot.SplitMessage;
+import dev.orderpipe.protocol.slot.SplitMessage.SplitUpdate;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +57,8 @@ public final class SlotChannel {
   private MessageListener messageListener = (_, _) -> {};
   private SiteListener siteListener = (_, _, _) -> {};
   private volatile SiteMap siteMap = SiteMap.INITIAL;
+  private volatile List<SplitUpdate> splits = List.of();
+  private volatile long splitsSequence;
   private long nextGatewayRequestNs;
   private long nextSearchNs;
   private int nextSupervisorIndex;
@@ -112,6 +115,24 @@ public final class SlotChannel {
 
   public void setSiteMap(SiteMap map) {
     siteMap = map;
+  }
+
+  /** Returns the last list of {@link #setSplits}. Thread-safe. */
+  public List<SplitUpdate> getSplits() {
+    return splits;
+  }
+
+  /**
+   * Returns a sequence number through which a later {@link #getSplits} is complete. Thread-safe.
+   */
+  public long getSplitsSequence() {
+    return splitsSequence;
+  }
+
+  /** Publishes the splits of a sequencer's log through {@code sequence}, oldest first. */
+  public void setSplits(List<SplitUpdate> committed, long sequence) {
+    splits = committed;
+    splitsSequence = sequence;
   }
 
   /** Returns the ID of the site whose nodes this transport addresses. */

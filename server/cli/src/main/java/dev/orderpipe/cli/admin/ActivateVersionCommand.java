@@ -43,7 +43,7 @@ public final class ActivateVersionCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Cluster cluster = Cluster.open(directory.getDirectory());
+    Cluster cluster = Cluster.open(directory.getDirectory()).withCurrentSplits();
     ClusterVersions versions;
     try {
       versions = ClusterVersions.fromStatus(cluster.queryStatus());

@@ -43,6 +43,14 @@ public final class StatusCommand implements Callable<Integer> {
     Cluster cluster = Cluster.open(directory.getDirectory());
     Instant time = Instant.now();
     ClusterStatus status = cluster.queryStatus(cluster.config().getNodes(), includeMetrics);
+    if (status.nodes().stream()
+        .anyMatch(node -> node.report() != null && node.node().partition() == 0)) {
+      int knownCount = cluster.config().getPartitionCount();
+      cluster = cluster.withCurrentSplits();
+      if (cluster.config().getPartitionCount() > knownCount) {
+        status = cluster.queryStatus(cluster.config().getNodes(), includeMetrics);
+      }
+    }
     PrintWriter output = spec.commandLine().getOut();
     if (json) {
       StatusJson.printStatus(cluster, status, time, includeMetrics, output);

@@ -85,7 +85,7 @@ public final class AuditCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Cluster cluster = Cluster.open(directory.getDirectory());
+    Cluster cluster = Cluster.open(directory.getDirectory()).withCurrentSplits();
     Audit audit =
         new Audit(
             cluster,

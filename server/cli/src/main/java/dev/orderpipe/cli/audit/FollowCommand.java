@@ -40,8 +40,8 @@ public final class FollowCommand implements Callable<Integer> {
       names = "--after",
       paramLabel = "POSITION",
       description =
-          "Resume one partition after the row with this position. Unlike --from, it fails if a data"
-              + " loss or a restore has removed that row.")
+          "Resume one partition, and those split from it, after the row with this position. Unlike"
+              + " --from, it fails if a data loss or a restore has removed that row.")
   private @Nullable String startText;
 
   @Override
@@ -50,6 +50,7 @@ public final class FollowCommand implements Callable<Integer> {
     AuditRange range = options.createRange(OptionalInt.empty());
     Integer partition = options.getPartition(access.config());
     FeedPosition start = null;
+    boolean followsSplits = partition == null && range.toSequence().isEmpty();
     if (startText != null) {
       if (partition != null || range.fromSequence().isPresent()) {
         throw CommandException.forBadInput("--after cannot be combined with --partition or --from");
@@ -59,11 +60,16 @@ public final class FollowCommand implements Callable<Integer> {
     }
     List<Integer> partitions =
         partition == null
-            ? IntStream.range(0, access.config().getPartitionCount()).boxed().toList()
+            ? IntStream.range(0, access.config().getPartitionMap().getInitialCount())
+                .boxed()
+                .toList()
             : List.of(partition);
-    range.checkPartitionCount(partitions.size());
+    range.checkPartitionCount(
+        partition == null
+            ? access.config().getPartitionCount()
+            : 1 + (start == null ? 0 : start.others().size()));
     try (RowWriter rows = new JsonRowWriter(Exports.openOutput(null), includesPositions)) {
-      new FeedPrinter(access, range, start, rows, spec.commandLine().getErr())
+      new FeedPrinter(access, range, start, followsSplits, rows, spec.commandLine().getErr())
           .printEvents(partitions);
     }
     return 0;

@@ -44,7 +44,7 @@ public final class RebuildCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Cluster cluster = Cluster.open(directory.getDirectory());
+    Cluster cluster = Cluster.open(directory.getDirectory()).withCurrentSplits();
     PrintWriter output = spec.commandLine().getOut();
     Rebuild rebuild = new Rebuild(cluster, cluster.selectNode(name));
     long sequence =

@@ -13,6 +13,7 @@ import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -57,7 +58,7 @@ public final class ExposureLimitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     long limit = amount.equalsIgnoreCase("none") ? Request.UNLIMITED : parseAmount();
-    if (scope.firm && limit != Request.UNLIMITED && options.readConfig().getPartitionCount() > 1) {
+    if (scope.firm && limit != Request.UNLIMITED) {
       divideFirmLimit(limit);
     } else {
       options.sendCommand(
@@ -81,10 +82,7 @@ public final class ExposureLimitCommand implements Callable<Integer> {
 
   private void divideFirmLimit(long limit) throws IOException {
     try (GatewayClient client = options.connectOperator()) {
-      FirmBudgets.divideLimit(
-          limit,
-          client.getPartitionCount(),
-          partition -> readUsage(client, partition),
+      BiConsumer<Integer, Long> budgetWriter =
           (partition, budget) -> {
             Request command =
                 options.createCommand(
@@ -93,7 +91,12 @@ public final class ExposureLimitCommand implements Callable<Integer> {
                             .setExposureLimit(AccountIds.NO_GROUP, budget, operator, cause));
             ControlOptions.checkResults(
                 List.of(client.submit(command.setPartition(partition)).join()));
-          });
+          };
+      FirmBudgets.divideLimit(
+          limit,
+          client::getPartitionCount,
+          partition -> readUsage(client, partition),
+          budgetWriter);
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /** Divides the firm's exposure limit among the partitions, so that the sum never exceeds it. */
@@ -18,9 +19,26 @@ final class FirmBudgets {
    * Gives each partition its exposure and an equal share of the rest. If there is no rest, the
    * shares follow the exposures.
    *
+   * @param partitionCounts includes the splits before the last result of the other two arguments
    * @param budgetWriter takes a partition and its budget, and returns once that has taken effect
    */
   static void divideLimit(
+      long limit,
+      IntSupplier partitionCounts,
+      IntFunction<Usage> usageReader,
+      BiConsumer<Integer, Long> budgetWriter) {
+    // A child that has forked before its parent's new budget still has a part of the old one.
+    for (int partitionCount = 0; partitionCount < partitionCounts.getAsInt(); ) {
+      partitionCount = partitionCounts.getAsInt();
+      if (partitionCount == 1) {
+        budgetWriter.accept(0, limit);
+      } else {
+        divideAmong(limit, partitionCount, usageReader, budgetWriter);
+      }
+    }
+  }
+
+  private static void divideAmong(
       long limit,
       int partitionCount,
       IntFunction<Usage> usageReader,

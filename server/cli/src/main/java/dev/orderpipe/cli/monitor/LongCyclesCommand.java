@@ -32,7 +32,8 @@ public final class LongCyclesCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     OptionRanges.checkPositive("--seconds", seconds);
-    LongCycleReport.queryNodes(Cluster.open(directory.getDirectory()), Duration.ofSeconds(seconds))
+    LongCycleReport.queryNodes(
+            Cluster.open(directory.getDirectory()).withCurrentSplits(), Duration.ofSeconds(seconds))
         .printText(spec.commandLine().getOut());
     return 0;
   }

@@ -56,7 +56,7 @@ public final class MonitorCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     OptionRanges.checkPortOrZero("--port", port);
     OptionRanges.checkPositive("--interval", intervalSeconds);
-    Cluster cluster = Cluster.open(directory.getDirectory());
+    Cluster cluster = Cluster.open(directory.getDirectory()).withCurrentSplits();
     try (MonitorServer server =
         new MonitorServer(
             new InetSocketAddress(address, port),
@@ -67,6 +67,7 @@ public final class MonitorCommand implements Callable<Integer> {
       spec.commandLine().getOut().printf("Status page: %s%nMetrics:     %smetrics%n", url, url);
       while (true) {
         Polling.sleep(Duration.ofSeconds(intervalSeconds));
+        cluster = cluster.withCurrentSplits();
         // Live nodes answer at once; the query then waits for the others.
         Instant time = Instant.now();
         server.publishStatus(pollNodes(cluster), time);

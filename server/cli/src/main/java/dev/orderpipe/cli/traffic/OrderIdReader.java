@@ -25,7 +25,8 @@ final class OrderIdReader {
     Long next = sequences.ceiling(0L);
     while (next != null) {
       try (FeedSubscriber feed =
-          FeedSubscriber.openAfter(access, access.getPosition(partition, next - 1))) {
+          FeedSubscriber.openPartitionAfter(
+              access, access.getPosition(partition, next - 1), _ -> {})) {
         long progressNs = System.nanoTime();
         while (next != null && next - feed.getPosition().sequence() <= MAX_SKIPPED_COUNT) {
           int eventCount =

@@ -7,6 +7,7 @@ import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.OrderState;
 import dev.orderpipe.protocol.Prices;
 import dev.orderpipe.protocol.Quantities;
+import dev.orderpipe.protocol.partition.PartitionMap;
 import dev.orderpipe.subscriber.FeedAccess;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,19 +41,24 @@ public final class OrdersCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     List<OrderState> orders;
-    int partition;
+    PartitionMap map;
     try (GatewayClient client = options.connectOperator()) {
       orders = SingleRequestOptions.awaitList(account, client.listOpenOrders(account));
-      partition = client.getPartition(account);
+      map = client.getPartitionMap();
     }
     Map<Long, String> ids = new HashMap<>();
     try {
-      OrderIdReader.readIds(
-          FeedAccess.read(options.getDirectory()),
-          partition,
-          new TreeSet<>(orders.stream().map(OrderState::sequence).toList()),
-          options.getTimeout(),
-          ids);
+      Map<Integer, TreeSet<Long>> sequencesByPartition =
+          orders.stream()
+              .map(OrderState::sequence)
+              .collect(
+                  Collectors.groupingBy(
+                      sequence -> map.getLoggingPartition(map.getPartition(account), sequence),
+                      Collectors.toCollection(TreeSet::new)));
+      FeedAccess access = FeedAccess.read(options.getDirectory());
+      for (var entry : sequencesByPartition.entrySet()) {
+        OrderIdReader.readIds(access, entry.getKey(), entry.getValue(), options.getTimeout(), ids);
+      }
     } catch (IOException e) {
       throw CommandException.forFailure(
           "some orders are listed without their IDs: " + e.getMessage());

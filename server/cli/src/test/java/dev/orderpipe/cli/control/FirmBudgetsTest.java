@@ -2,7 +2,10 @@ package dev.orderpipe.cli.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,7 +24,7 @@ class FirmBudgetsTest {
 
     FirmBudgets.divideLimit(
         limit,
-        budgets.length,
+        () -> budgets.length,
         partition -> new FirmBudgets.Usage(budgets[partition], exposures[partition]),
         (partition, budget) -> {
           boolean isRaise = budgets[partition] >= 0 && budget > budgets[partition];
@@ -30,6 +33,24 @@ class FirmBudgetsTest {
         });
 
     assertThat(budgets).containsExactly(parseNumbers(expected));
+  }
+
+  @Test
+  void includesAChildThatForksBeforeItsParentsNewBudget() {
+    List<Long> budgets = new ArrayList<>(List.of(100L));
+
+    FirmBudgets.divideLimit(
+        40,
+        budgets::size,
+        partition -> new FirmBudgets.Usage(budgets.get(partition), 0),
+        (partition, budget) -> {
+          if (budgets.size() == 1) {
+            budgets.add(50L);
+          }
+          budgets.set(partition, budget);
+        });
+
+    assertThat(budgets).containsExactly(20L, 20L);
   }
 
   private static long[] parseNumbers(String text) {

@@ -7,6 +7,7 @@ import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.partition.Split;
 import dev.orderpipe.supervisor.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
@@ -54,7 +55,7 @@ public final class OrderExpiry {
    */
   public List<Action> expireOrders(boolean force, String operator, String cause)
       throws OperatorException, IOException {
-    List<TradingCalendar> calendars = readCalendars();
+    List<TradingCalendar> calendars = new ArrayList<>(readCalendars());
     List<Action> actions = new ArrayList<>();
     for (TradingCalendar calendar : calendars) {
       Action action =
@@ -66,19 +67,27 @@ public final class OrderExpiry {
       }
       actions.add(action);
     }
-    List<CompletableFuture<Result>> results = new ArrayList<>();
-    for (int partition = 0; partition < actions.size(); partition++) {
-      TradingCalendar calendar = calendars.get(partition);
-      if (actions.get(partition) == Action.EXPIRE) {
-        Request request =
-            new Request()
-                .setEndOfDay(calendar.getEndOfDayCount() + 1, operator, cause)
-                .setTradingDay(calendar.getCurrentDay())
-                .setPartition(partition);
-        results.add(client.submit(request));
+    for (int partition = 0; partition < actions.size(); ) {
+      List<CompletableFuture<Result>> results = new ArrayList<>();
+      for (; partition < actions.size(); partition++) {
+        if (actions.get(partition) == Action.EXPIRE) {
+          TradingCalendar calendar = calendars.get(partition);
+          Request request =
+              new Request()
+                  .setEndOfDay(calendar.getEndOfDayCount() + 1, operator, cause)
+                  .setTradingDay(calendar.getCurrentDay());
+          results.add(client.submit(request.setPartition(partition)));
+        }
+      }
+      checkResults(results);
+      // A new child gets its parent's command, whose number has no effect if it has inherited it.
+      for (Split split : client.getPartitionMap().getSplits()) {
+        if (split.child() == actions.size()) {
+          actions.add(actions.get(split.parent()));
+          calendars.add(calendars.get(split.parent()));
+        }
       }
     }
-    checkResults(results);
     return actions;
   }
 

@@ -101,12 +101,17 @@ public final class Brokerage {
     portfolioSizes = new short[accounts.getCount()];
     for (int index = 0; index < accountIds.length; index++) {
       int number = accounts.first() + index;
-      accountIds[index] = AccountIds.parse("B" + number % GROUP_COUNT + ":" + number / GROUP_COUNT);
+      accountIds[index] = toAccountId(number);
       portfolioSizes[index] =
           (short)
               Math.clamp(
                   (long) (2 * getMeanOrderCount(number)), MIN_PORTFOLIO_SIZE, MAX_PORTFOLIO_SIZE);
     }
+  }
+
+  /** Returns the named account that {@code number} stands for. */
+  public static long toAccountId(int number) {
+    return AccountIds.parse("B" + number % GROUP_COUNT + ":" + number / GROUP_COUNT);
   }
 
   /** Returns the number of open orders in the steady state. */

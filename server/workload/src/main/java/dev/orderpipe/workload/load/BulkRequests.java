@@ -12,7 +12,7 @@ import java.util.function.IntSupplier;
 import org.agrona.collections.IntArrayQueue;
 
 /** Sends the requests before or after a run in a closed loop, each until the cluster answers it. */
-final class BulkRequests implements RequestSource {
+public final class BulkRequests implements RequestSource {
   static final long RETRY_INTERVAL_NS = 10_000_000;
 
   /** Funds over 100,000 accounts per second at a round trip of 50 ms. */
@@ -33,7 +33,7 @@ final class BulkRequests implements RequestSource {
    * The tag that {@code handler} receives is the request's index. An earlier step may determine
    * {@code count}.
    */
-  BulkRequests(
+  public BulkRequests(
       GatewayGroup gateways,
       IntSupplier count,
       IntFunction<Request> requestsByIndex,

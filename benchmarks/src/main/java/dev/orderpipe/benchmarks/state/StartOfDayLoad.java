@@ -29,8 +29,9 @@ import picocli.CommandLine.Parameters;
 
 /**
  * Loads a broker's state into a test cluster through the client library: named cash accounts with a
- * balance and two positions each, and two good-till-cancelled sells per five accounts. Every request
- * must be accepted. The accounts of {@code bench --traffic brokerage} are scattered among the others.
+ * balance and two positions each, and two good-till-cancelled sells per five accounts. Every
+ * request must be accepted. The accounts of {@code bench --traffic brokerage} are scattered among
+ * the others.
  */
 @Command(name = "start-of-day", mixinStandardHelpOptions = true)
 public final class StartOfDayLoad implements Callable<Integer> {
@@ -67,16 +68,23 @@ public final class StartOfDayLoad implements Callable<Integer> {
     ClusterDirectory cluster = new ClusterDirectory(directory);
     accountCount = Math.toIntExact(cluster.readConfig().accountCount());
     GatewaySettings settings =
-        GatewaySettings.DEFAULT.withRequestTimeout(Duration.ofSeconds(30)).withTestClusterOnly(true);
+        GatewaySettings.DEFAULT
+            .withRequestTimeout(Duration.ofSeconds(30))
+            .withTestClusterOnly(true);
     List<GatewayLoop> loops = new ArrayList<>();
     try {
       for (int id = 1; id <= threadCount; id++) {
         loops.add(
             new GatewayLoop(
-                cluster, new int[] {id}, settings, GatewayGroup.DEFAULT_TICK, /* sharesSockets= */ true));
+                cluster,
+                new int[] {id},
+                settings,
+                GatewayGroup.DEFAULT_TICK,
+                /* sharesSockets= */ true));
         loops.getLast().awaitConnection();
       }
-      int tradingDay = loops.getFirst().getGateways().getFirstGateway().getTradingDay(/* partition= */ 0);
+      int tradingDay =
+          loops.getFirst().getGateways().getFirstGateway().getTradingDay(/* partition= */ 0);
       long startNs = System.nanoTime();
       for (Step step : Step.values()) {
         for (int thread = 0; thread < threadCount; thread++) {

@@ -23,6 +23,7 @@ final class CheckpointRequest {
   private long initialStableIndex;
   private long deadlineNs;
   private long previousTransferNs = Long.MAX_VALUE;
+  private long previousPreloadNs = Long.MAX_VALUE;
 
   CheckpointRequest(ClusterView view, LinkReceiver link, long nowNs) {
     this.link = link;
@@ -48,6 +49,23 @@ final class CheckpointRequest {
       return false;
     }
     previousTransferNs = transferNs;
+    renew(nowNs);
+    return true;
+  }
+
+  /**
+   * Renews the request after a long preload, because the next one reads only the new files. Returns
+   * false instead if it was short, or if the preloads no longer halve in duration.
+   */
+  boolean tryRenewAfterPreload(long preloadNs, long nowNs) {
+    if (!view.isAvailable()
+        || preloadNs < MIN_REPEATED_TRANSFER_NS
+        || preloadNs > previousPreloadNs / 2) {
+      return false;
+    }
+    previousPreloadNs = preloadNs;
+    // The next transfer copies the changes of that time.
+    previousTransferNs = Long.MAX_VALUE;
     renew(nowNs);
     return true;
   }

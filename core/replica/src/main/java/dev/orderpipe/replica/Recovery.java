@@ -202,10 +202,7 @@ final class Recovery implements Agent {
   /** No peer's copy is smaller, but a later checkpoint can be. */
   void onMemoryShortage(InsufficientMemoryException shortage) {
     if (memoryShortage == null) {
-      LOG.error(
-          "{} has {}. Add memory, or raise -Xmx in ORDERPIPE_NODE_OPTIONS; see docs/limits.md",
-          self,
-          shortage.getMessage());
+      LOG.error("{} has {}. Add memory; see docs/limits.md", self, shortage.getMessage());
     }
     memoryShortage = shortage.getMessage();
     targetUnobtainable = true;
@@ -253,8 +250,18 @@ final class Recovery implements Agent {
     long nowNs = clock.getMonotonicNs();
     LOG.info(
         "{} has fetched {} in {} ms", self, target, TimeUnit.NANOSECONDS.toMillis(nowNs - startNs));
+    loader.preloadSnapshot(target);
     if (request != null && request.tryRenewAfterTransfer(startIndex, nowNs - startNs, nowNs)) {
-      loader.preloadSnapshot(target);
+      nextAttemptNs = 0;
+    } else {
+      activity = "loading " + target;
+      loader.runAfterPreloads(() -> onPreloaded(nowNs));
+    }
+  }
+
+  private void onPreloaded(long fetchedNs) {
+    long nowNs = clock.getMonotonicNs();
+    if (request != null && request.tryRenewAfterPreload(nowNs - fetchedNs, nowNs)) {
       nextAttemptNs = 0;
     } else {
       loadTarget();

@@ -167,6 +167,22 @@ final class RejoinTest {
   }
 
   @Test
+  void slowPreloadIsFollowedByANewerCheckpoint() {
+    TestReplica joiner = pipeline.getReplica(Role.ORDER, 0);
+    pipeline.sequencer.setAvailable(true);
+    joiner.onPreload = () -> joiner.disk.setStalled(true);
+    joiner.restartWithEmptyDisk();
+    pipeline.waitUntil(() -> !joiner.readSnapshots.isEmpty());
+    pipeline.sendBatches(5000);
+    joiner.onPreload = () -> {};
+    joiner.disk.setStalled(false);
+    pipeline.waitForState(joiner, ReplicaState.EMPTY);
+    long index = pipeline.createStableCheckpoint();
+    pipeline.assertConverges();
+    assertThat(joiner.loadedIndexes).containsExactly(index);
+  }
+
+  @Test
   void oldDiskFetchesOnlyTheMissingFilesEachTimeItIsRestored() {
     SimulatedDisk backup = replica.disk.createCopy();
     pipeline.sendBatches(SummingMachine.SEGMENT_RECORDS);

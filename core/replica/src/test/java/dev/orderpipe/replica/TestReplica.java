@@ -50,6 +50,7 @@ final class TestReplica implements ApplyObserver {
   ReplicaService service;
   SummingMachine machine;
   boolean loadsWrongState;
+  Runnable onPreload = () -> {};
 
   TestReplica(Simulation simulation, NodeId id, SimulatedPartition partition) {
     this.simulation = simulation;
@@ -81,6 +82,7 @@ final class TestReplica implements ApplyObserver {
               context,
               localFiles -> {
                 readSnapshots.add(localFiles);
+                onPreload.run();
                 return files -> loadStage(snapshots.getFileStore(), files);
               });
     } catch (IOException e) {

@@ -120,9 +120,7 @@ record ServiceFactory(
     return switch (self.role()) {
       case ORDER -> new OrderStagePreloader(context, storage);
       case RISK ->
-          localFiles ->
-              RiskStateMachine.preload(
-                  environment, store, localFiles, settings.replica().tableCapacity());
+          RiskStateMachine.createPreloader(environment, store, settings.replica().tableCapacity());
       case REPLY ->
           _ ->
               files ->

@@ -51,15 +51,17 @@ public final class SnapshotLoader {
     corruptSnapshots = metrics.register("replica_corrupt_snapshots_total");
   }
 
-  /**
-   * Shortens the next load, if that is of {@code checkpoint} or of a slightly later one. A second
-   * call before that load has no effect.
-   */
+  /** Shortens the next load, if that is of {@code checkpoint} or of a slightly later one. */
   public void preloadSnapshot(CheckpointId checkpoint) {
     loadWorker.submit(
-        () -> preloaded == null ? preloadFiles(store.readManifest(checkpoint)) : preloaded,
+        () -> preloadFiles(store.readManifest(checkpoint)),
         _ -> {},
         failure -> LOG.warn("Cannot preload {}: {}", checkpoint, failure.toString()));
+  }
+
+  /** Calls {@code action} once all preloads so far have ended. */
+  public void runAfterPreloads(Runnable action) {
+    loadWorker.submit(() -> this, _ -> action.run(), _ -> {});
   }
 
   /** Loads the state at {@code checkpoint}. One of the callbacks follows. */

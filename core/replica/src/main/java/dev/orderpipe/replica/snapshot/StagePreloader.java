@@ -9,7 +9,8 @@ import java.util.List;
 public interface StagePreloader {
   /**
    * Reads those of {@code localFiles} that a later snapshot probably shares, and returns a loader
-   * for one snapshot of any age. Until its use that holds only memory. Runs on a worker and blocks.
+   * for one snapshot of any age. Until its use that holds only memory, and another call replaces
+   * it. Runs on a worker and blocks.
    */
   Stage.Loader preload(List<StoredFile> localFiles) throws IOException;
 }

@@ -9,6 +9,7 @@ import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.ForwardedRequest;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.StageOutputs;
+import dev.orderpipe.replica.snapshot.StagePreloader;
 import dev.orderpipe.replica.stage.InsufficientMemoryException;
 import dev.orderpipe.replica.stage.Stage;
 import dev.orderpipe.replica.stage.StateMachine;
@@ -56,7 +57,7 @@ public final class RiskStateMachine implements StateMachine {
   private boolean hasStaleGauges = true;
   private int recordsSinceSpareCheck = SPARE_CHECK_INTERVAL;
 
-  private RiskStateMachine(Environment environment, TableSet tableSet, RiskTables tables) {
+  RiskStateMachine(Environment environment, TableSet tableSet, RiskTables tables) {
     this.tableSet = tableSet;
     state = new RiskState(tables);
     accounts = state.accounts;
@@ -77,31 +78,14 @@ public final class RiskStateMachine implements StateMachine {
   /** Implements {@link Stage.Loader}. The stage's machine is an instance of this class. */
   public static Stage load(Environment environment, FileStore store, List<StoredFile> files)
       throws IOException {
-    return createLoader(environment, new TableSet(environment, store), List.of()).load(files);
+    return new RiskPreloader(environment, store, () -> Long.MAX_VALUE).load(files);
   }
 
-  /**
-   * Reads {@code localFiles}, and returns a loader for one snapshot that probably follows them.
-   *
-   * @param openOrderCapacity supplies the memory limit of the tables in open orders, on any thread
-   */
-  public static Stage.Loader preload(
-      Environment environment,
-      FileStore store,
-      List<StoredFile> localFiles,
-      LongSupplier openOrderCapacity) {
-    LongSupplier memoryLimit = () -> openOrderCapacity.getAsLong() * MAX_BYTES_PER_OPEN_ORDER;
-    return createLoader(environment, new TableSet(environment, store, memoryLimit), localFiles);
-  }
-
-  private static Stage.Loader createLoader(
-      Environment environment, TableSet tableSet, List<StoredFile> localFiles) {
-    RiskTables tables = RiskTables.create(tableSet);
-    tableSet.preload(localFiles);
-    return files -> {
-      tableSet.load(files);
-      return new Stage(new RiskStateMachine(environment, tableSet, tables), null);
-    };
+  /** {@code openOrderCapacity} supplies the tables' memory limit in open orders, on any thread. */
+  public static StagePreloader createPreloader(
+      Environment environment, FileStore store, LongSupplier openOrderCapacity) {
+    return new RiskPreloader(
+        environment, store, () -> openOrderCapacity.getAsLong() * MAX_BYTES_PER_OPEN_ORDER);
   }
 
   /** Visits, in no particular order, each account that was opened or changed. */

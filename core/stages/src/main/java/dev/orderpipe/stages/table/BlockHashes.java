@@ -10,6 +10,9 @@ import dev.orderpipe.storage.block.RawMemory;
 final class BlockHashes {
   static final int BLOCK_ROWS = 4;
 
+  /** The bits of the first block in a mask of rows. */
+  static final long BLOCK_MASK = (1 << BLOCK_ROWS) - 1;
+
   private final LongTable table;
   private final Slabs hashes;
   private int blockCount;

@@ -78,11 +78,6 @@ class KeyIndex extends Rows {
     populator.addSlabs(bucketHeaders);
   }
 
-  /** Thread-safe and blocking. Takes the page faults of a {@link #resetIndex}. */
-  void populateGroups(int expectedSize) {
-    groups.populateUnits((int) ((long) expectedSize * MAX_BYTES_PER_KEY / GROUP_BYTES));
-  }
-
   /**
    * Hashes a value of column 0. The result differs between processes, but not between tables. The
    * low bits select a group. The high bits are x * (2 + x) / 3 for a uniform fraction x, so the
@@ -97,9 +92,7 @@ class KeyIndex extends Rows {
   /** Removes all keys, and creates the buckets that {@code expectedSize} keys would have split. */
   final void resetIndex(int expectedSize) {
     for (int ordinal = 0; ordinal < bucketCount; ordinal++) {
-      if (RawMemory.getInt(getSizeAddress(ordinal)) > 0) {
-        RawMemory.clearLongs(getBucketAddress(ordinal), BUCKET_CAPACITY);
-      }
+      RawMemory.clearLongs(getBucketAddress(ordinal), BUCKET_CAPACITY);
     }
     bucketCount = 0;
     directoryDepth = 0;

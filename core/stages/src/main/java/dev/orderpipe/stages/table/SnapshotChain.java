@@ -50,34 +50,24 @@ final class SnapshotChain {
     writers.add(new TableWriter(table, blockHashes));
   }
 
-  /** Reads the rows of {@code files}. After a failure, {@link #loadFiles} overwrites them all. */
+  /** Reads the rows of {@code files}. After a failure, the next call reads a whole chain. */
   void preloadFiles(List<StoredFile> files) {
     try {
-      preloadedLinks = readFiles(files, readers);
+      if (!files.isEmpty()) {
+        readSnapshot(files);
+      }
     } catch (IOException e) {
       LOG.warn("Cannot preload the tables: {}", e.toString());
     }
   }
 
-  /**
-   * Fills the tables from {@code files}, and returns the number of their checkpoint. If they
-   * include the newest preloaded file, only the rows of the later ones are read.
-   */
+  /** Fills the tables from {@code files}, and returns the number of their checkpoint, or 0. */
   long loadFiles(List<StoredFile> files) throws IOException {
-    int preloadedCount =
-        preloadedLinks.isEmpty() ? 0 : files.indexOf(preloadedLinks.getLast().file()) + 1;
-    List<Link> loadedLinks = new ArrayList<>();
-    for (StoredFile file : files.subList(0, preloadedCount)) {
-      loadedLinks.add(skipFile(file));
-    }
-    if (preloadedCount == 0) {
-      readers.forEach(TableReader::forgetRows);
-    }
-    loadedLinks.addAll(readFiles(files.subList(preloadedCount, files.size()), readers));
+    readSnapshot(files);
     readers.forEach(TableReader::finishTable);
     files.forEach(store::pin);
-    links.addAll(loadedLinks);
-    return links.getLast().checkpointNumber();
+    links.addAll(preloadedLinks);
+    return links.isEmpty() ? 0 : links.getLast().checkpointNumber();
   }
 
   /**
@@ -107,6 +97,24 @@ final class SnapshotChain {
     releaseLinks(links);
   }
 
+  /** If {@code files} include the newest preloaded file, it reads only the later ones. */
+  private void readSnapshot(List<StoredFile> files) throws IOException {
+    List<Link> previousLinks = preloadedLinks;
+    int preloadedCount =
+        previousLinks.isEmpty() ? 0 : files.indexOf(previousLinks.getLast().file()) + 1;
+    List<Link> readLinks = new ArrayList<>();
+    for (StoredFile file : files.subList(0, preloadedCount)) {
+      readLinks.add(skipFile(file));
+    }
+    preloadedLinks = List.of();
+    if (preloadedCount == 0) {
+      readers.forEach(TableReader::forgetRows);
+    }
+    readLinks.addAll(readFiles(files.subList(preloadedCount, files.size()), readers));
+    readers.forEach(TableReader::deriveState);
+    preloadedLinks = readLinks;
+  }
+
   /** A chain that has lost a corrupt file is replaced as a whole. */
   private Stripes collectChangesAndSelectStripes(long checkpointNumber) {
     long changedSize = 0;
@@ -125,7 +133,7 @@ final class SnapshotChain {
   private Link writeFile(long checkpointNumber, Stripes stripes, long contentHash)
       throws IOException {
     try (StoredFileWriter file = store.createWriter("risk/" + checkpointNumber)) {
-      PackedLongWriter output = new PackedLongWriter(file);
+      ChunkWriter output = new ChunkWriter(file);
       output.writeLong(checkpointNumber);
       stripes.writeStripes(output);
       output.writeLong(writers.size());
@@ -136,7 +144,6 @@ final class SnapshotChain {
       if (writtenHash != contentHash) {
         throw new CorruptFileException("snapshot", "the rows differ from the state hash");
       }
-      output.flush();
       return new Link(file.finish(), checkpointNumber, stripes);
     }
   }
@@ -158,27 +165,26 @@ final class SnapshotChain {
     }
     List<StoredFileReader> streams = new ArrayList<>();
     try {
-      List<PackedLongReader> inputs = new ArrayList<>();
       List<Link> readLinks = new ArrayList<>();
       List<Long> tableCounts = new ArrayList<>();
       for (StoredFile file : files) {
-        streams.add(store.openReader(file));
-        inputs.add(new PackedLongReader(streams.getLast()));
-        readLinks.add(
-            new Link(file, inputs.getLast().readLong(), Stripes.readStripes(inputs.getLast())));
-        tableCounts.add(inputs.getLast().readLong());
-        inputs.getLast().checkContent(tableCounts.getLast() <= tables.size());
+        StoredFileReader stream = store.openReader(file);
+        streams.add(stream);
+        readLinks.add(new Link(file, stream.readLong(), Stripes.readStripes(stream)));
+        tableCounts.add(stream.readLong());
+        ChunkReader.checkContent(stream, tableCounts.getLast() <= tables.size());
       }
       long maxBytes = memoryLimit.getAsLong();
       long requiredBytes = 0;
       for (int tableId = 0; tableId < readers.size(); tableId++) {
-        TableReader reader = readers.get(tableId);
-        List<PackedLongReader> tableInputs = selectInputs(inputs, tableCounts, tableId);
-        requiredBytes += reader.readSummaries(tableInputs);
-        if (requiredBytes <= maxBytes) {
-          reader.readRows(tableInputs, files.stream().mapToLong(StoredFile::length).sum());
-        } else {
-          reader.skipRows(tableInputs);
+        LongTable table = tables.get(tableId);
+        List<StoredFileReader> inputs = selectInputs(streams, tableCounts, tableId);
+        ChunkReader input = new ChunkReader(inputs, table.getColumnCount());
+        requiredBytes += table.computeLoadedBytes(input.getSummary().rowCount());
+        if (requiredBytes > maxBytes) {
+          input.skipChunks();
+        } else if (!inputs.isEmpty()) {
+          readers.get(tableId).readRows(input, files.stream().mapToLong(StoredFile::length).sum());
         }
       }
       // A corrupt count must not pass for a lack of memory.
@@ -188,9 +194,6 @@ final class SnapshotChain {
       if (requiredBytes > maxBytes) {
         throw new InsufficientMemoryException(requiredBytes, maxBytes);
       }
-      for (TableReader reader : readers) {
-        reader.deriveState();
-      }
       return readLinks;
     } finally {
       for (StoredFileReader stream : streams) {
@@ -199,8 +202,8 @@ final class SnapshotChain {
     }
   }
 
-  private static List<PackedLongReader> selectInputs(
-      List<PackedLongReader> inputs, List<Long> tableCounts, int tableId) {
+  private static List<StoredFileReader> selectInputs(
+      List<StoredFileReader> inputs, List<Long> tableCounts, int tableId) {
     return IntStream.range(0, inputs.size())
         .filter(i -> tableId < tableCounts.get(i))
         .mapToObj(inputs::get)

@@ -1,5 +1,6 @@
 package dev.orderpipe.stages.table;
 
+import dev.orderpipe.storage.StoredFileReader;
 import java.io.IOException;
 import java.util.BitSet;
 
@@ -42,7 +43,7 @@ final class Stripes {
     return stripes;
   }
 
-  static Stripes readStripes(PackedLongReader input) throws IOException {
+  static Stripes readStripes(StoredFileReader input) throws IOException {
     long[] words = new long[COUNT / Long.SIZE];
     for (int i = 0; i < words.length; i++) {
       words[i] = input.readLong();
@@ -52,7 +53,7 @@ final class Stripes {
     return stripes;
   }
 
-  void writeStripes(PackedLongWriter output) throws IOException {
+  void writeStripes(ChunkWriter output) throws IOException {
     long[] words = bits.toLongArray();
     for (int i = 0; i < COUNT / Long.SIZE; i++) {
       output.writeLong(i < words.length ? words[i] : 0);

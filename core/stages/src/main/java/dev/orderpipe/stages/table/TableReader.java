@@ -1,12 +1,14 @@
 package dev.orderpipe.stages.table;
 
 import static dev.orderpipe.stages.table.BlockHashes.BLOCK_ROWS;
+import static dev.orderpipe.stages.table.ChunkWriter.RANGE_SEGMENTS;
 import static dev.orderpipe.stages.table.Rows.SEGMENT_ROWS;
 
 import dev.orderpipe.io.Environment;
-import dev.orderpipe.storage.block.RawMemory;
+import dev.orderpipe.protocol.ByteArrays;
+import dev.orderpipe.stages.table.ChunkReader.Batch;
+import dev.orderpipe.stages.table.ChunkReader.Chunk;
 import java.io.IOException;
-import java.util.List;
 
 /**
  * Loads what a {@link TableWriter} wrote. It copies each row to its location, without a lookup, so
@@ -17,6 +19,8 @@ import java.util.List;
  * of the load after a preload follows the changes in between.
  */
 final class TableReader {
+  private static final int MAX_BATCH_BYTES = 16 << 20;
+
   private final Environment environment;
   private final LongTable table;
   private final BlockHashes blockHashes;
@@ -25,8 +29,7 @@ final class TableReader {
   /** The index and the hashes agree with so many rows. If it is 0, they are arbitrary. */
   private int derivedRowCount;
 
-  /** By index of the input. */
-  private int[] storedColumnCounts = {};
+  private volatile boolean hasInvalidChunk;
 
   TableReader(Environment environment, LongTable table, BlockHashes blockHashes) {
     this.environment = environment;
@@ -41,60 +44,47 @@ final class TableReader {
   }
 
   /**
-   * Reads the start of the table's part of consecutive files of a chain, and returns the memory
-   * that {@link #readRows} would take. That or {@link #skipRows} must follow.
+   * Reads the rows of {@code input}, whose files have {@code totalBytes}. Other threads decode one
+   * batch while this one reads the next.
    */
-  long readSummaries(List<PackedLongReader> inputs) throws IOException {
-    storedColumnCounts = new int[inputs.size()];
-    for (int i = 0; i < inputs.size(); i++) {
-      PackedLongReader input = inputs.get(i);
-      storedColumnCounts[i] = (int) input.readLong();
-      summary =
-          new TableSummary((int) input.readLong(), (int) input.readLong(), (int) input.readLong());
-      input.checkContent(
-          storedColumnCounts[i] > 0
-              && storedColumnCounts[i] <= table.getColumnCount()
-              && summary.isConsistent());
-    }
-    return table.computeLoadedBytes(summary.rowCount());
-  }
-
-  void skipRows(List<PackedLongReader> inputs) throws IOException {
-    for (int i = 0; i < inputs.size(); i++) {
-      PackedLongReader input = inputs.get(i);
-      for (int segment = readSegmentOrdinal(input, -1);
-          segment != TableWriter.END_OF_TABLE;
-          segment = readSegmentOrdinal(input, segment)) {
-        input.skipLongs(Long.bitCount(input.readLong()) * storedColumnCounts[i]);
-      }
-    }
-  }
-
-  /**
-   * Reads the rows of {@code inputs}, whose length is {@code totalBytes}. It completes one segment
-   * at a time, so that another thread can take the page faults ahead.
-   */
-  void readRows(List<PackedLongReader> inputs, long totalBytes) throws IOException {
+  void readRows(ChunkReader input, long totalBytes) throws IOException {
+    summary = input.getSummary();
     while (derivedRowCount > summary.rowCount()) {
-      unindexRow(--derivedRowCount);
+      derivedRowCount--;
+      unindexRow(derivedRowCount, table.getValue(derivedRowCount, 0));
     }
-    // The counts are not verified yet, but nearly every row takes more than four bytes.
-    int maxRowCount = Math.clamp(totalBytes / Integer.BYTES, 0, Integer.MAX_VALUE);
-    environment.runConcurrently(
-        () -> readSegments(inputs.toArray(PackedLongReader[]::new)),
-        () -> {
-          table.populateUnits(Math.min(summary.rowCount(), maxRowCount));
-          table.populateGroups(Math.min(summary.size(), maxRowCount));
-        });
+    // Only one thread can update the index.
+    LoadThreads threads =
+        LoadThreads.selectThreads(environment, derivedRowCount > 0 ? 0 : summary.rowCount());
+    int batchBytes = Math.clamp(Math.min(totalBytes / 8, summary.rowCount()), 0, MAX_BATCH_BYTES);
+    hasInvalidChunk = false;
+    Batch batch = input.readBatch(new Batch(batchBytes));
+    Batch spare = new Batch(batchBytes);
+    while (!batch.chunks.isEmpty()) {
+      Batch decoded = batch;
+      Batch next = spare;
+      long endRow = (decoded.chunks.getLast().range() + 1L) * RANGE_SEGMENTS * SEGMENT_ROWS;
+      table.requireUnit((int) Math.min(endRow, summary.rowCount()) - 1);
+      batch =
+          environment.runConcurrently(
+              () -> input.readBatch(next),
+              () -> threads.runPass(thread -> decodeBatch(decoded, thread, threads.count())));
+      input.checkContent(!hasInvalidChunk);
+      spare = decoded;
+    }
   }
 
   /** Brings the index and the hashes up to date, after the files have been verified. */
-  void deriveState() throws IOException {
+  void deriveState() {
     int rowCount = summary.rowCount();
     table.requireUnit(rowCount - 1);
     blockHashes.setRowCount(rowCount);
-    if (derivedRowCount == 0) {
-      new IndexBuilder(table, summary, blockHashes).build(environment);
+    if (rowCount == 0) {
+      table.resetIndex(0);
+    } else if (derivedRowCount == 0) {
+      new IndexBuilder(
+              table, summary, blockHashes, LoadThreads.selectThreads(environment, rowCount))
+          .build();
     } else {
       for (int row = derivedRowCount; row < rowCount; row++) {
         indexRow(row);
@@ -109,81 +99,62 @@ final class TableReader {
     table.adoptLoadedRows(summary, blockHashes.getSum());
   }
 
-  /** Returns the number of segments through the last one that any file has. */
-  private int readSegments(PackedLongReader[] inputs) throws IOException {
-    int[] nextSegments = new int[inputs.length];
-    for (int i = 0; i < inputs.length; i++) {
-      nextSegments[i] = readSegmentOrdinal(inputs[i], -1);
-    }
-    int segment = 0;
-    while (tryMergeSegment(segment, inputs, nextSegments)) {
-      segment++;
-    }
-    return segment;
-  }
-
-  /** Returns false if the table has ended in all files. */
-  private boolean tryMergeSegment(int segment, PackedLongReader[] inputs, int[] nextSegments)
-      throws IOException {
-    boolean hasRemaining = false;
-    long readMask = 0;
-    for (int i = 0; i < inputs.length; i++) {
-      hasRemaining |= nextSegments[i] != TableWriter.END_OF_TABLE;
-      if (nextSegments[i] == segment) {
-        readMask |= readSegment(segment, inputs[i], storedColumnCounts[i]);
-        nextSegments[i] = readSegmentOrdinal(inputs[i], segment);
+  /** The chunks of one range overwrite each other, so one thread decodes them all. */
+  private void decodeBatch(Batch batch, int thread, int threadCount) {
+    for (Chunk chunk : batch.chunks) {
+      if (chunk.range() % threadCount == thread && !tryDecodeChunk(batch.bytes, chunk)) {
+        hasInvalidChunk = true;
+        return;
       }
     }
-    if ((long) segment * SEGMENT_ROWS < derivedRowCount) {
-      for (int offset = 0; offset < SEGMENT_ROWS; offset += BLOCK_ROWS) {
-        int row = segment * SEGMENT_ROWS + offset;
-        if ((readMask >>> offset & ((1 << BLOCK_ROWS) - 1)) != 0) {
-          hashBlocks(row, Math.min(row + BLOCK_ROWS, derivedRowCount));
-        }
+  }
+
+  private boolean tryDecodeChunk(byte[] bytes, Chunk chunk) {
+    int offset = chunk.start();
+    for (int previous = -1; offset < chunk.end(); ) {
+      int indexInRange = Byte.toUnsignedInt(bytes[offset]);
+      if (indexInRange <= previous) {
+        return false;
       }
+      previous = indexInRange;
+      int segment = chunk.range() * RANGE_SEGMENTS + indexInRange;
+      offset = decodeSegment(bytes, offset, segment, chunk.storedColumnCount());
     }
-    return hasRemaining;
+    return offset == chunk.end();
   }
 
-  private static int readSegmentOrdinal(PackedLongReader input, int previous) throws IOException {
-    int segment = (int) input.readLong();
-    // Every file has a stripe, so a corrupt ordinal cannot take much memory.
-    input.checkContent(
-        segment == TableWriter.END_OF_TABLE
-            || (segment > previous && segment <= previous + Stripes.COUNT));
-    return segment;
-  }
-
-  /** Returns the mask of the rows that the file has. */
-  private long readSegment(int segment, PackedLongReader input, int storedColumnCount)
-      throws IOException {
-    long storedMask = input.readLong();
+  /** Returns the offset after the segment at {@code start}. */
+  private int decodeSegment(byte[] bytes, int start, int segment, int storedColumnCount) {
+    long storedMask = ByteArrays.getLong(bytes, start + 1);
+    int offset = start + ChunkWriter.SEGMENT_HEADER_BYTES;
     int rowCount = summary.countRows(segment);
+    int firstRow = segment * SEGMENT_ROWS;
     for (long mask = storedMask; mask != 0; mask &= mask - 1) {
-      int offset = Long.numberOfTrailingZeros(mask);
-      if (offset < rowCount) {
-        readRow(segment * SEGMENT_ROWS + offset, input, storedColumnCount);
-      } else {
-        // The rows that a table has dropped count as changed when they return.
-        input.skipLongs(storedColumnCount);
+      int rowIndex = Long.numberOfTrailingZeros(mask);
+      // The rows that a table has dropped count as changed when they return.
+      offset =
+          rowIndex < rowCount
+              ? decodeRow(bytes, offset, firstRow + rowIndex, storedColumnCount)
+              : RowCodec.skipRow(bytes, offset, storedColumnCount);
+    }
+    for (int i = 0; i < rowCount && firstRow + i < derivedRowCount; i += BLOCK_ROWS) {
+      if (((storedMask >>> i) & BlockHashes.BLOCK_MASK) != 0) {
+        hashBlocks(firstRow + i, Math.min(firstRow + i + BLOCK_ROWS, derivedRowCount));
       }
     }
-    return storedMask;
+    return offset;
   }
 
-  private void readRow(int row, PackedLongReader input, int storedColumnCount) throws IOException {
-    long address = table.requireUnit(row);
-    long key = input.readLong();
-    if (row < derivedRowCount && key != Rows.getColumn(address, 0)) {
-      unindexRow(row);
-      Rows.putColumn(address, 0, key);
+  private int decodeRow(byte[] bytes, int offset, int row, int storedColumnCount) {
+    long address = table.getUnitAddress(row);
+    boolean isIndexed = row < derivedRowCount;
+    long previousKey = isIndexed ? Rows.getColumn(address, 0) : 0;
+    int end = RowCodec.decodeRow(bytes, offset, storedColumnCount, address, table.getColumnCount());
+    if (isIndexed && Rows.getColumn(address, 0) != previousKey) {
+      unindexRow(row, previousKey);
       indexRow(row);
     }
-    Rows.putColumn(address, 0, key);
-    input.readLongs(Rows.getColumnAddress(address, 1), storedColumnCount - 1);
-    RawMemory.clearLongs(
-        Rows.getColumnAddress(address, storedColumnCount),
-        table.getColumnCount() - storedColumnCount);
+    return end;
   }
 
   private void hashBlocks(int firstRow, int endRow) {
@@ -197,8 +168,7 @@ final class TableReader {
     }
   }
 
-  private void unindexRow(int row) {
-    long key = table.getValue(row, 0);
+  private void unindexRow(int row, long key) {
     if (key != 0) {
       table.unindexRow(table.hashKey(key), row);
     }

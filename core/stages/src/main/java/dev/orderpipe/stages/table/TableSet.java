@@ -76,7 +76,10 @@ public final class TableSet implements AutoCloseable {
     return shared.getContentHash();
   }
 
-  /** Prepares the one {@link #load} that must follow, of this or another snapshot. Blocking. */
+  /**
+   * Prepares the one {@link #load} that must follow, of this or another snapshot. A further call
+   * reads only the files that continue the previous snapshot. Blocking.
+   */
   public void preload(List<StoredFile> localSnapshot) {
     chain.preloadFiles(localSnapshot);
   }
@@ -87,10 +90,8 @@ public final class TableSet implements AutoCloseable {
    */
   public void load(List<StoredFile> snapshot) throws IOException {
     try {
-      if (!snapshot.isEmpty()) {
-        snapshotNumber = chain.loadFiles(snapshot);
-        checkpointNumber = snapshotNumber;
-      }
+      snapshotNumber = chain.loadFiles(snapshot);
+      checkpointNumber = snapshotNumber;
     } catch (IOException e) {
       // No file is pinned yet, and only the polling thread may submit the job of close().
       closeWorkers();

@@ -1,5 +1,6 @@
 package dev.orderpipe.stages.table;
 
+import static dev.orderpipe.stages.table.BlockHashes.BLOCK_MASK;
 import static dev.orderpipe.stages.table.BlockHashes.BLOCK_ROWS;
 import static dev.orderpipe.stages.table.Rows.SEGMENT_ROWS;
 
@@ -8,16 +9,12 @@ import java.io.IOException;
 
 /**
  * Writes one table's part of each snapshot file, on a worker. The column count and the {@link
- * TableSummary} come first. Each segment with saved rows then has its ordinal, the mask of those
- * rows, and their columns. {@link #END_OF_TABLE} follows the last.
+ * TableSummary} come first, and then the chunks of a {@link ChunkWriter}.
  */
 final class TableWriter {
-  static final int END_OF_TABLE = -1;
-
   /** The changed rows of so many segments are prefetched together. */
   private static final int PREFETCHED_SEGMENTS = 32;
 
-  private static final int BLOCK_MASK = (1 << BLOCK_ROWS) - 1;
   private static final int CACHE_LINE_BYTES = 64;
 
   private final LongTable table;
@@ -55,7 +52,7 @@ final class TableWriter {
   }
 
   /** Writes the unsaved rows, and all rows of {@code stripes}. Returns the hash of all rows. */
-  long writeTable(Stripes stripes, PackedLongWriter output) throws IOException {
+  long writeTable(Stripes stripes, ChunkWriter output) throws IOException {
     output.writeLong(columnCount);
     output.writeLong(summary.rowCount());
     output.writeLong(summary.size());
@@ -64,14 +61,14 @@ final class TableWriter {
     int segmentCount = summary.getSegmentCount();
     for (int segment = 0; segment < segmentCount; segment++) {
       if (segment % PREFETCHED_SEGMENTS == 0) {
-        prefetchBlocks(segment, Math.min(segment + PREFETCHED_SEGMENTS, segmentCount));
+        prefetchBlocks(stripes, segment, Math.min(segment + PREFETCHED_SEGMENTS, segmentCount));
       }
-      long changedMask = stripes.containsSegment(segment) ? -1L : getUnsavedMask(segment);
+      long changedMask = selectRows(stripes, segment);
       if (changedMask != 0) {
         writeSegment(segment, changedMask, output);
       }
     }
-    output.writeLong(END_OF_TABLE);
+    output.endTable();
     return blockHashes.getSum();
   }
 
@@ -81,18 +78,23 @@ final class TableWriter {
     }
   }
 
-  private long getUnsavedMask(int segment) {
-    return RawMemory.getLong(unsavedMasks.getUnitAddress(segment));
+  /**
+   * Returns the mask of the rows to write. It may include dropped rows, which keep their memory.
+   */
+  private long selectRows(Stripes stripes, int segment) {
+    return stripes.containsSegment(segment)
+        ? -1L >>> (SEGMENT_ROWS - summary.countRows(segment))
+        : RawMemory.getLong(unsavedMasks.getUnitAddress(segment));
   }
 
-  /** Reads the blocks with unsaved rows in a short loop, whose cache misses overlap. */
-  private void prefetchBlocks(int firstSegment, int endSegment) {
+  /** Reads the blocks to write in a short loop, whose cache misses overlap. */
+  private void prefetchBlocks(Stripes stripes, int firstSegment, int endSegment) {
     long blockBytes = BLOCK_ROWS * table.unitBytes;
     long sum = 0;
     for (int segment = firstSegment; segment < endSegment; segment++) {
-      for (long mask = getUnsavedMask(segment); mask != 0; ) {
+      for (long mask = selectRows(stripes, segment); mask != 0; ) {
         int index = Long.numberOfTrailingZeros(mask) & -BLOCK_ROWS;
-        mask &= ~((long) BLOCK_MASK << index);
+        mask &= ~(BLOCK_MASK << index);
         long address = table.getUnitAddress(segment * SEGMENT_ROWS + index);
         for (long offset = 0; offset < blockBytes; offset += CACHE_LINE_BYTES) {
           sum += RawMemory.getLong(address + offset);
@@ -103,28 +105,25 @@ final class TableWriter {
   }
 
   /** {@code changedMask} may include rows that the table has dropped, which changed their block. */
-  private void writeSegment(int segment, long changedMask, PackedLongWriter output)
-      throws IOException {
+  private void writeSegment(int segment, long changedMask, ChunkWriter output) throws IOException {
     int rowCount = summary.countRows(segment);
-    output.writeLong(segment);
-    output.writeLong(changedMask & (-1L >>> (SEGMENT_ROWS - rowCount)));
+    output.beginSegment(segment, changedMask & (-1L >>> (SEGMENT_ROWS - rowCount)));
     for (long mask = changedMask; mask != 0; ) {
       int index = Long.numberOfTrailingZeros(mask) & -BLOCK_ROWS;
       if (index < rowCount) {
         int count = Math.min(BLOCK_ROWS, rowCount - index);
         writeBlock(segment * SEGMENT_ROWS + index, count, mask >>> index, output);
       }
-      mask &= ~((long) BLOCK_MASK << index);
+      mask &= ~(BLOCK_MASK << index);
     }
   }
 
-  private void writeBlock(int firstRow, int count, long savedMask, PackedLongWriter output)
-      throws IOException {
+  private void writeBlock(int firstRow, int count, long savedMask, ChunkWriter output) {
     capture.readRows(firstRow, count, blockRows);
     blockHashes.setHash(firstRow / BLOCK_ROWS, table.hashRows(firstRow, count, blockRows));
     for (int i = 0; i < count; i++) {
-      if ((savedMask >>> i & 1) != 0) {
-        output.writeLongs(blockRows, i * columnCount, columnCount);
+      if (((savedMask >>> i) & 1) != 0) {
+        output.writeRow(blockRows, i * columnCount, columnCount);
       }
     }
   }

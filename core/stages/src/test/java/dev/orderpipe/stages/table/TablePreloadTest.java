@@ -51,7 +51,13 @@ class TablePreloadTest {
     }
     for (int i = 0; i < snapshots.size(); i++) {
       int localIndex = Math.clamp(i + random.nextLong(-12, 4), 0, snapshots.size() - 1);
-      assertLoads(preloadTable(snapshots.get(localIndex)), snapshots.get(i));
+      ModelledTable preloaded = preloadTable(snapshots.get(localIndex));
+      if (i % 2 == 0) {
+        preloaded.getTables().preload(snapshots.get((localIndex + i) / 2).files());
+      }
+      assertLoads(preloaded, snapshots.get(i));
+      preloaded.changeRandomRows(200, KEY_COUNT, random);
+      preloaded.assertContent();
     }
   }
 
@@ -73,6 +79,30 @@ class TablePreloadTest {
     corruptLastByte(local.files().getLast());
 
     assertLoads(preloadTable(local), target);
+  }
+
+  @Test
+  void secondPreloadContinuesTheFirst() throws IOException {
+    Snapshot first = changeRowsAndWriteSnapshot(KEY_COUNT);
+    Snapshot second = changeRowsAndWriteSnapshot(10);
+    Snapshot target = changeRowsAndWriteSnapshot(10);
+    ModelledTable preloaded = preloadTable(first);
+    corruptLastByte(first.files().getLast());
+    preloaded.getTables().preload(second.files());
+    corruptLastByte(second.files().getLast());
+
+    assertLoads(preloaded, target);
+  }
+
+  @Test
+  void initialStateLoadsAfterAPreload() throws IOException {
+    Snapshot empty = new Snapshot(List.of(), table.copyContent());
+    ModelledTable preloaded = preloadTable(changeRowsAndWriteSnapshot(KEY_COUNT));
+
+    assertLoads(preloaded, empty);
+
+    preloaded.changeRandomRows(KEY_COUNT, KEY_COUNT, random);
+    preloaded.assertContent();
   }
 
   private void corruptLastByte(StoredFile file) throws IOException {

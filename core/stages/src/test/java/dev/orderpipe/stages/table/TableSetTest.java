@@ -15,6 +15,7 @@ import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -255,6 +256,26 @@ class TableSetTest {
     assertThat(IntStream.range(0, 5).mapToLong(column -> wider.getValue(wider.findRow(7), column)))
         .containsExactly(7L, 0L, 8L, 0L, 0L);
     assertThat(added.size()).isZero();
+  }
+
+  @Test
+  void snapshotPreservesValuesOfEveryLengthInEveryColumn() throws IOException {
+    TableSet source = new TableSet(process, store);
+    LongTable written = source.createTable(1, Rows.MAX_COLUMN_COUNT);
+    for (int key = 1; key <= 5000; key++) {
+      long[] columns = new long[Rows.MAX_COLUMN_COUNT];
+      Arrays.setAll(
+          columns, _ -> (random.nextLong() >>> random.nextInt(Long.SIZE)) & -random.nextInt(2));
+      columns[0] = key;
+      written.insertRow(columns);
+    }
+    long expectedHash = source.getContentHash();
+    TableSet loaded = new TableSet(process, store);
+    loaded.createTable(1, Rows.MAX_COLUMN_COUNT);
+
+    loaded.load(source.writeFinalSnapshot());
+
+    assertThat(loaded.getContentHash()).isEqualTo(expectedHash);
   }
 
   @Test

@@ -52,6 +52,12 @@
     <field name="checkpointIndex" id="2" type="int64"/>
   </sbe:message>
 
+  <!-- Stores an epoch that the local nodes opened while they only copied the log. Clients ignore
+       replies of a lower one, so it must survive a restart of all nodes. -->
+  <sbe:message name="EpochAdopted" id="111">
+    <field name="epoch" id="1" type="int32"/>
+  </sbe:message>
+
   <!-- Gives the slot a new occupant, and raises the version of the slot table by 1. -->
   <sbe:message name="SlotReplaced" id="27">
     <field name="nodeIndex" id="1" type="int8"/>

@@ -30,7 +30,9 @@ public final class CheckpointPolicy implements Policy {
   /** Applies after that many records, so that frequent view changes do not prevent checkpoints. */
   private static final long NEW_LEADER_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
-  private final long intervalNs;
+  private static final long MIN_CHILD_PAUSE_NS = TimeUnit.SECONDS.toNanos(1);
+
+private final long intervalNs;
   private final long intervalRecords;
   private long issuedNs;
   private long stableNs;
@@ -69,7 +71,7 @@ public final class CheckpointPolicy implements Policy {
       timeoutCount++;
     } else if (isRequested(health, nowNs)) {
       requestCount++;
-    } else if (!isPeriodElapsed(state, health, nowNs)) {
+    } else if (!isPeriodElapsed(state, health, nowNs) || isPausedForChild(state, nowNs)) {
       return null;
     }
     issuedNs = nowNs;
@@ -95,7 +97,16 @@ public final class CheckpointPolicy implements Policy {
         || (recordCount > 0 && getAgeNs(state, health, nowNs) >= intervalNs);
   }
 
-  private boolean isRequested(ClusterHealth health, long nowNs) {
+  /**
+   * A split's child waits for its own snapshots at every stable checkpoint, so it could never catch
+   * up with a parent that takes them without a pause.
+   */
+  private boolean isPausedForChild(SequencerState state, long nowNs) {
+    return state.getSplits().getPendingPlan().exists()
+        && nowNs - stableNs < Math.clamp(2 * (stableNs - issuedNs), MIN_CHILD_PAUSE_NS, STABILITY_TIMEOUT_NS);
+  }
+
+private boolean isRequested(ClusterHealth health, long nowNs) {
     boolean anyEmpty = false;
     boolean anyRecovering = false;
     for (NodeId node : NodeId.ALL) {

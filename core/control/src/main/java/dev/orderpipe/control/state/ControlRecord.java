@@ -20,7 +20,7 @@ public sealed interface ControlRecord
         ControlRecord.SlotReplaced,
         ControlRecord.Checkpoint,
         ControlRecord.CheckpointStable,
-        ControlRecord.Rewind,
+        ControlRecord.Rewind, ControlRecord.EpochAdopted,
         ControlRecord.EndOfDay,
         ControlRecord.DayBoundaries,
         ControlRecord.TradingDayChanged,
@@ -48,6 +48,8 @@ public sealed interface ControlRecord
   record CheckpointStable(long checkpointIndex, StageDigests digests) implements ControlRecord {}
 
   record Rewind(int epoch, long checkpointIndex) implements ControlRecord {}
+
+record EpochAdopted(int epoch) implements ControlRecord {}
 
   /** All days in these records are epoch days. */
   record EndOfDay(int number, int tradingDay) implements ControlRecord {}

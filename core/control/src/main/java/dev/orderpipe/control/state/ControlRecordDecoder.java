@@ -1,5 +1,6 @@
 package dev.orderpipe.control.state;
 
+import dev.orderpipe.protocol.record.EpochAdoptedDecoder;
 import dev.orderpipe.control.state.ControlRecord.ActivateVersion;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
@@ -65,7 +66,7 @@ public final class ControlRecordDecoder {
       case SLOT_REPLACED -> decodeSlotReplaced(buffer, offset);
       case CHECKPOINT -> new Checkpoint();
       case CHECKPOINT_STABLE -> decodeCheckpointStable(buffer, offset);
-      case REWIND -> decodeRewind(buffer, offset);
+      case REWIND -> decodeRewind(buffer, offset); case EPOCH_ADOPTED -> new ControlRecord.EpochAdopted(buffer.getInt(offset + EpochAdoptedDecoder.epochEncodingOffset()));
       case END_OF_DAY -> decodeEndOfDay(buffer, offset);
       case DAY_BOUNDARIES -> decodeDayBoundaries(buffer, offset);
       case TRADING_DAY_CHANGED -> decodeTradingDayChanged(buffer, offset);

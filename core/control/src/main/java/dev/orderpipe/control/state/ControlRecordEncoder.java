@@ -1,5 +1,6 @@
 package dev.orderpipe.control.state;
 
+import dev.orderpipe.protocol.record.EpochAdoptedEncoder;
 import dev.orderpipe.control.state.ControlRecord.ActivateVersion;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
@@ -55,7 +56,8 @@ public final class ControlRecordEncoder {
       case Checkpoint _ ->
           batch.endRecord(CheckpointEncoder.TEMPLATE_ID, CheckpointEncoder.BLOCK_LENGTH);
       case CheckpointStable stable -> appendCheckpointStable(stable, batch);
-      case Rewind rewind -> appendRewind(rewind, batch);
+      case Rewind rewind -> appendRewind(rewind, batch); case ControlRecord.EpochAdopted(int epoch) -> { new EpochAdoptedEncoder().wrap(batch.getBuffer(), batch.getBodyOffset()).epoch(epoch);
+batch.endRecord(EpochAdoptedEncoder.TEMPLATE_ID, EpochAdoptedEncoder.BLOCK_LENGTH); }
       case EndOfDay endOfDay -> appendEndOfDay(endOfDay, batch);
       case DayBoundaries boundaries -> appendDayBoundaries(boundaries.range(), batch);
       case TradingDayChanged change -> appendTradingDayChanged(change, batch);

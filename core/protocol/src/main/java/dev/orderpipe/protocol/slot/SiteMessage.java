@@ -33,6 +33,7 @@ public sealed interface SiteMessage extends SlotMessage
    * @param lastTimestampMicros the log's timestamp of {@code lastSequence}
    * @param clockMicros the time that the sender would give a new batch
    * @param silenceMillis the time since the other site's last status of the same timeline
+   * @param mapVersion that of the newest split in the log
    */
   record Status(
       long siteId,
@@ -44,8 +45,7 @@ public sealed interface SiteMessage extends SlotMessage
       long lastTimestampMicros,
       long clockMicros,
       long lagMillis,
-      long silenceMillis,
-      SiteMap map)
+      long silenceMillis, int mapVersion, SiteMap map)
       implements SiteMessage {
     public SiteRole getRole() {
       return map.getRole(siteId);

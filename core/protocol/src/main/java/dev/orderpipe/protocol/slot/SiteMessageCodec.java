@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts between a {@link SiteMessage} and its type byte and fields. */
 final class SiteMessageCodec {
   /** A {@link Status} is the longest message. */
-  static final int MAX_BYTES = 1 + 6 * Long.BYTES + 4 + SiteMap.MAX_ENCODED_BYTES;
+  static final int MAX_BYTES = 1 + 6 * Long.BYTES + 6 + SiteMap.MAX_ENCODED_BYTES;
 
   /** The types of all other slot messages are lower. */
   static final byte FIRST_TYPE = 20;
@@ -43,7 +43,7 @@ final class SiteMessageCodec {
         output.put(Flags.encode(status.leader())).put(Flags.encode(status.available()));
         output.put((byte) status.maxVersion()).putLong(status.lastSequence());
         output.putLong(status.lastTimestampMicros()).putLong(status.clockMicros());
-        output.putLong(status.lagMillis()).putLong(status.silenceMillis());
+        output.putLong(status.lagMillis()).putLong(status.silenceMillis()).putChar((char) status.mapVersion());
         status.map().writeTo(output);
       }
       case Command command -> {
@@ -70,8 +70,7 @@ final class SiteMessageCodec {
               input.getLong(),
               input.getLong(),
               input.getLong(),
-              input.getLong(),
-              SiteMap.readFrom(input));
+              input.getLong(), input.getChar(), SiteMap.readFrom(input));
       case COMMAND ->
           new Command(
               input.getLong(),

@@ -23,6 +23,6 @@ final class SiteOptions {
   SiteProcedures openSite() throws IOException {
     OptionRanges.checkPositive("--timeout", timeoutSeconds);
     return new SiteProcedures(
-        Cluster.open(directory.getDirectory()), Duration.ofSeconds(timeoutSeconds));
+        Cluster.open(directory.getDirectory()).withCurrentSplits(), Duration.ofSeconds(timeoutSeconds));
   }
 }

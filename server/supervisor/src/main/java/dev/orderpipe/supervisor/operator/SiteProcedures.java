@@ -1,5 +1,6 @@
 package dev.orderpipe.supervisor.operator;
 
+import dev.orderpipe.protocol.slot.SiteMessage.Action;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.io.system.scheduling.PollingSettings;
 import dev.orderpipe.node.site.SiteOperation;
@@ -39,7 +40,7 @@ public record SiteProcedures(Cluster cluster, Duration timeout) {
                 .formatted(getPath()));
       }
     }
-    runPlan(Plan.addStandby(standby), "has not registered the standby");
+    runPlan(Plan.addStandby(standby), "has not registered the standby, which it does not do during a split");
   }
 
   public void removeStandby() throws IOException {
@@ -129,10 +130,24 @@ public record SiteProcedures(Cluster cluster, Duration timeout) {
         .runPlan(Plan.waitUntil(_ -> true), "does not answer");
   }
 
+  /** Also covers the partitions of splits that the configuration lacks, or that commit meanwhile. */
   private List<Status> runPlan(Plan plan, String failure) throws IOException {
+    ClusterConfig config = cluster.config();
+    while (true) {
+      List<Status> statuses = runPlanOnce(config, plan, failure);
+      int mapVersion = statuses.stream().mapToInt(Status::mapVersion).max().orElseThrow();
+      if (mapVersion <= config.getPartitionMap().getVersion()) { return statuses; }
+      else if (plan.action() == Action.ADD_STANDBY) {
+        throw CommandException.forFailure("a split has added a partition meanwhile; repeat the command");
+      }
+      config = new Cluster(cluster.directory(), config).awaitMapVersion(mapVersion).config();
+    }
+  }
+
+  private List<Status> runPlanOnce(ClusterConfig config, Plan plan, String failure) throws IOException {
     Key key = cluster.directory().getKeyFiles().readClientKey(Principals.OPERATOR);
     try (SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE)) {
-      SiteOperation operation = new SiteOperation(environment, cluster.config(), key, plan);
+      SiteOperation operation = new SiteOperation(environment, config, key, plan);
       long deadlineNs = System.nanoTime() + timeout.toNanos();
       while (!operation.isFinished() && System.nanoTime() - deadlineNs < 0) {
         environment.runCycle(operation);
@@ -150,7 +165,7 @@ public record SiteProcedures(Cluster cluster, Duration timeout) {
                         .map(SiteProcedures::describeStatus)
                         .orElse("no leader answers")));
       }
-      return IntStream.range(0, cluster.config().getPartitionCount())
+      return IntStream.range(0, config.getPartitionCount())
           .mapToObj(partition -> operation.findStatus(partition).orElseThrow())
           .toList();
     }

@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link SplitProcedure} for the cluster directory of this machine. */
 public final class SplitRunner implements SplitProcedure.Listener, AutoCloseable {
-  private final Cluster cluster;
+  private static final String SWEEP_METRIC = "risk_split_sweep_active"; private static final int QUERIES_PER_STATUS = 50;
+
+private final Cluster cluster;
   private final SplitFiles files;
   private final SplitConnection connection;
   private final ChildPlacement placement;
@@ -53,11 +55,48 @@ public final class SplitRunner implements SplitProcedure.Listener, AutoCloseable
   /** Finishes the split of an interrupted command, if there is one, instead of starting another. */
   public Split splitPartition(Duration timeout) throws IOException {
     Split split = procedure.splitPartition(files.readRequestedPlan(cluster.config()), timeout);
-    files.deleteRequestedPlan();
+    finishSweeps(split, timeout); files.deleteRequestedPlan();
     return split;
   }
 
-  /** Returns false if there was nothing to cancel. */
+  /**
+   * Each half removes the other's accounts in steps that only records drive, so a quiet one needs
+   * queries. Until then, both report the firm's undivided budget.
+   */
+  private void finishSweeps(Split split, Duration timeout) throws IOException {
+    Cluster grown = new Cluster(cluster.directory(), connection.updateLayout(cluster.config()).config());
+    List<NodeConfig> replicas = Stream.of(split.parent(), split.child())
+        .flatMap(partition -> NodeId.getGroup(Role.RISK).stream().map(id -> grown.config().getNode(partition, id))).toList();
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    try (GatewayClient operator = OPEN) {
+      Set<Integer> partitions = Set.of(split.parent(), split.child());
+      while (!partitions.isEmpty()) {
+        if (System.nanoTime() - deadlineNs >= 0) {
+          throw CommandException.forFailure("both halves serve, but partitions " + partitions + " still hold the other's accounts");
+        }
+        for (int count = 0; count < QUERIES_PER_STATUS; count++) {
+          for (int partition : partitions) {
+            operator.submit(new Request().setControlQuery(0).setPartition(partition)).join();
+          }
+        }
+        partitions = findSweepingPartitions(grown.queryStatus(replicas, /* includeMetrics= */ true));
+      }
+    }
+  }
+
+  /** A lagging replica follows the others without further records. */
+  private static Set<Integer> findSweepingPartitions(ClusterStatus status) {
+    Map<Integer, Boolean> isSweeping = new HashMap<>();
+    for (NodeSummary summary : status.nodes()) {
+      NodeReport report = summary.report();
+      if (report != null && summary.getState() == NodeState.ACTIVE) {
+        isSweeping.merge(summary.node().partition(), report.getMetric(SWEEP_METRIC) != 0, Boolean::logicalAnd);
+      }
+    }
+    return isSweeping.keySet().stream().filter(isSweeping::get).collect(Collectors.toSet());
+  }
+
+/** Returns false if there was nothing to cancel. */
   public boolean cancelSplit(Duration timeout) throws IOException {
     isCancelling = true;
     return procedure.cancelSplit(timeout);

@@ -152,7 +152,8 @@ final class CommitHandler {
         }
       }
       case CheckpointStable _ -> trimLog();
-      case Rewind _ -> restartStream(stable.index(), stable.logDigest()); case ControlRecord.EpochAdopted adopted -> raiseEpoch(adopted.epoch());
+      case Rewind _ -> restartStream(stable.index(), stable.logDigest());
+      case ControlRecord.EpochAdopted adopted -> raiseEpoch(adopted.epoch());
       case TradingDayChanged _ -> {
         monitor.getClusterClock().setCurrentDay(state.getCalendar().getDays().currentDay());
         clients.notifyAllClients();

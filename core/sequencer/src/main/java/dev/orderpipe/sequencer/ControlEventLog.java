@@ -95,7 +95,9 @@ final class ControlEventLog {
               Level.WARN,
               "rewinds",
               "epoch " + rewind.epoch() + " starts at checkpoint " + rewind.checkpointIndex());
-      case ControlRecord.EpochAdopted adopted -> new Event(Level.INFO, "adopted_epochs", "the epoch is " + adopted.epoch()); case EndOfDay end ->
+      case ControlRecord.EpochAdopted adopted ->
+          new Event(Level.INFO, "adopted_epochs", "the epoch is " + adopted.epoch());
+      case EndOfDay end ->
           new Event(
               Level.INFO,
               "closed_days",

@@ -32,7 +32,7 @@ public final class CheckpointPolicy implements Policy {
 
   private static final long MIN_CHILD_PAUSE_NS = TimeUnit.SECONDS.toNanos(1);
 
-private final long intervalNs;
+  private final long intervalNs;
   private final long intervalRecords;
   private long issuedNs;
   private long stableNs;
@@ -103,10 +103,11 @@ private final long intervalNs;
    */
   private boolean isPausedForChild(SequencerState state, long nowNs) {
     return state.getSplits().getPendingPlan().exists()
-        && nowNs - stableNs < Math.clamp(2 * (stableNs - issuedNs), MIN_CHILD_PAUSE_NS, STABILITY_TIMEOUT_NS);
+        && nowNs - stableNs
+            < Math.clamp(2 * (stableNs - issuedNs), MIN_CHILD_PAUSE_NS, STABILITY_TIMEOUT_NS);
   }
 
-private boolean isRequested(ClusterHealth health, long nowNs) {
+  private boolean isRequested(ClusterHealth health, long nowNs) {
     boolean anyEmpty = false;
     boolean anyRecovering = false;
     for (NodeId node : NodeId.ALL) {

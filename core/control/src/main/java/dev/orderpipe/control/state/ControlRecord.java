@@ -20,7 +20,8 @@ public sealed interface ControlRecord
         ControlRecord.SlotReplaced,
         ControlRecord.Checkpoint,
         ControlRecord.CheckpointStable,
-        ControlRecord.Rewind, ControlRecord.EpochAdopted,
+        ControlRecord.Rewind,
+        ControlRecord.EpochAdopted,
         ControlRecord.EndOfDay,
         ControlRecord.DayBoundaries,
         ControlRecord.TradingDayChanged,
@@ -49,7 +50,7 @@ public sealed interface ControlRecord
 
   record Rewind(int epoch, long checkpointIndex) implements ControlRecord {}
 
-record EpochAdopted(int epoch) implements ControlRecord {}
+  record EpochAdopted(int epoch) implements ControlRecord {}
 
   /** All days in these records are epoch days. */
   record EndOfDay(int number, int tradingDay) implements ControlRecord {}

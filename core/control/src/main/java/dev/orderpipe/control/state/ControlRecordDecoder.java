@@ -1,6 +1,5 @@
 package dev.orderpipe.control.state;
 
-import dev.orderpipe.protocol.record.EpochAdoptedDecoder;
 import dev.orderpipe.control.state.ControlRecord.ActivateVersion;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
@@ -28,6 +27,7 @@ import dev.orderpipe.protocol.record.CheckpointStableDecoder;
 import dev.orderpipe.protocol.record.ConfigureDecoder;
 import dev.orderpipe.protocol.record.DayBoundariesDecoder;
 import dev.orderpipe.protocol.record.EndOfDayDecoder;
+import dev.orderpipe.protocol.record.EpochAdoptedDecoder;
 import dev.orderpipe.protocol.record.MembershipChangedDecoder;
 import dev.orderpipe.protocol.record.OpenOrderLimitDecoder;
 import dev.orderpipe.protocol.record.RecordType;
@@ -66,7 +66,10 @@ public final class ControlRecordDecoder {
       case SLOT_REPLACED -> decodeSlotReplaced(buffer, offset);
       case CHECKPOINT -> new Checkpoint();
       case CHECKPOINT_STABLE -> decodeCheckpointStable(buffer, offset);
-      case REWIND -> decodeRewind(buffer, offset); case EPOCH_ADOPTED -> new ControlRecord.EpochAdopted(buffer.getInt(offset + EpochAdoptedDecoder.epochEncodingOffset()));
+      case REWIND -> decodeRewind(buffer, offset);
+      case EPOCH_ADOPTED ->
+          new ControlRecord.EpochAdopted(
+              buffer.getInt(offset + EpochAdoptedDecoder.epochEncodingOffset()));
       case END_OF_DAY -> decodeEndOfDay(buffer, offset);
       case DAY_BOUNDARIES -> decodeDayBoundaries(buffer, offset);
       case TRADING_DAY_CHANGED -> decodeTradingDayChanged(buffer, offset);

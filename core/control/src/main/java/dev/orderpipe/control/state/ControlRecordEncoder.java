@@ -1,6 +1,5 @@
 package dev.orderpipe.control.state;
 
-import dev.orderpipe.protocol.record.EpochAdoptedEncoder;
 import dev.orderpipe.control.state.ControlRecord.ActivateVersion;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
@@ -28,6 +27,7 @@ import dev.orderpipe.protocol.record.CheckpointStableEncoder;
 import dev.orderpipe.protocol.record.ConfigureEncoder;
 import dev.orderpipe.protocol.record.DayBoundariesEncoder;
 import dev.orderpipe.protocol.record.EndOfDayEncoder;
+import dev.orderpipe.protocol.record.EpochAdoptedEncoder;
 import dev.orderpipe.protocol.record.MembershipChangedEncoder;
 import dev.orderpipe.protocol.record.OpenOrderLimitEncoder;
 import dev.orderpipe.protocol.record.ResizeEncoder;
@@ -56,8 +56,11 @@ public final class ControlRecordEncoder {
       case Checkpoint _ ->
           batch.endRecord(CheckpointEncoder.TEMPLATE_ID, CheckpointEncoder.BLOCK_LENGTH);
       case CheckpointStable stable -> appendCheckpointStable(stable, batch);
-      case Rewind rewind -> appendRewind(rewind, batch); case ControlRecord.EpochAdopted(int epoch) -> { new EpochAdoptedEncoder().wrap(batch.getBuffer(), batch.getBodyOffset()).epoch(epoch);
-batch.endRecord(EpochAdoptedEncoder.TEMPLATE_ID, EpochAdoptedEncoder.BLOCK_LENGTH); }
+      case Rewind rewind -> appendRewind(rewind, batch);
+      case ControlRecord.EpochAdopted(int epoch) -> {
+        new EpochAdoptedEncoder().wrap(batch.getBuffer(), batch.getBodyOffset()).epoch(epoch);
+        batch.endRecord(EpochAdoptedEncoder.TEMPLATE_ID, EpochAdoptedEncoder.BLOCK_LENGTH);
+      }
       case EndOfDay endOfDay -> appendEndOfDay(endOfDay, batch);
       case DayBoundaries boundaries -> appendDayBoundaries(boundaries.range(), batch);
       case TradingDayChanged change -> appendTradingDayChanged(change, batch);

@@ -158,7 +158,8 @@ public final class SequencerState {
   private static boolean concernsOnlyPrimary(ControlRecord record) {
     return record instanceof MembershipChanged
         || record instanceof SlotReplaced
-        || record instanceof Rewind || record instanceof ControlRecord.EpochAdopted;
+        || record instanceof Rewind
+        || record instanceof ControlRecord.EpochAdopted;
   }
 
   /** Returns the current record if it takes effect. */
@@ -193,7 +194,8 @@ public final class SequencerState {
           slotTable = slotTable.withReplacement(replaced.node(), replaced.address());
       case Checkpoint _ -> setNewestCheckpoint(index, digest, /* recordCount= */ 0);
       case CheckpointStable checkpoint -> applyCheckpointStable(checkpoint);
-      case Rewind rewind -> applyRewind(rewind); case ControlRecord.EpochAdopted adopted -> epoch = adopted.epoch();
+      case Rewind rewind -> applyRewind(rewind);
+      case ControlRecord.EpochAdopted adopted -> epoch = adopted.epoch();
       case EndOfDay end ->
           calendar.recordEndOfDay(end.number(), batch.getSequence(), timestampMicros);
       case DayBoundaries boundaries -> calendar.addBoundaries(boundaries.range());

@@ -76,7 +76,9 @@ public enum RecordType {
   CHECKPOINT(CheckpointEncoder.TEMPLATE_ID, CheckpointEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
   CHECKPOINT_STABLE(
       CheckpointStableEncoder.TEMPLATE_ID, CheckpointStableEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
-  REWIND(RewindEncoder.TEMPLATE_ID, RewindEncoder.BLOCK_LENGTH, Sender.SEQUENCER), EPOCH_ADOPTED(EpochAdoptedEncoder.TEMPLATE_ID, EpochAdoptedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
+  REWIND(RewindEncoder.TEMPLATE_ID, RewindEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
+  EPOCH_ADOPTED(
+      EpochAdoptedEncoder.TEMPLATE_ID, EpochAdoptedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
   SLOT_REPLACED(
       SlotReplacedEncoder.TEMPLATE_ID, SlotReplacedEncoder.BLOCK_LENGTH, Sender.SEQUENCER),
   OPEN_ORDER_LIMIT(

@@ -45,7 +45,9 @@ public sealed interface SiteMessage extends SlotMessage
       long lastTimestampMicros,
       long clockMicros,
       long lagMillis,
-      long silenceMillis, int mapVersion, SiteMap map)
+      long silenceMillis,
+      int mapVersion,
+      SiteMap map)
       implements SiteMessage {
     public SiteRole getRole() {
       return map.getRole(siteId);

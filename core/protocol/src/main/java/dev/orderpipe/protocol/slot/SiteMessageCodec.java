@@ -43,7 +43,10 @@ final class SiteMessageCodec {
         output.put(Flags.encode(status.leader())).put(Flags.encode(status.available()));
         output.put((byte) status.maxVersion()).putLong(status.lastSequence());
         output.putLong(status.lastTimestampMicros()).putLong(status.clockMicros());
-        output.putLong(status.lagMillis()).putLong(status.silenceMillis()).putChar((char) status.mapVersion());
+        output
+            .putLong(status.lagMillis())
+            .putLong(status.silenceMillis())
+            .putChar((char) status.mapVersion());
         status.map().writeTo(output);
       }
       case Command command -> {
@@ -70,7 +73,9 @@ final class SiteMessageCodec {
               input.getLong(),
               input.getLong(),
               input.getLong(),
-              input.getLong(), input.getChar(), SiteMap.readFrom(input));
+              input.getLong(),
+              input.getChar(),
+              SiteMap.readFrom(input));
       case COMMAND ->
           new Command(
               input.getLong(),

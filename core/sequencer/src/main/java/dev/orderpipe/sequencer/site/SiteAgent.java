@@ -241,7 +241,9 @@ public final class SiteAgent implements SlotChannel.SiteListener {
         lagMillis.get(),
         remote != null && isInRemoteTimeline(remote)
             ? TimeUnit.NANOSECONDS.toMillis(nowNs - remoteNs)
-            : Long.MAX_VALUE, committed.getSplits().getMapVersion(), getCommittedMap());
+            : Long.MAX_VALUE,
+        committed.getSplits().getMapVersion(),
+        getCommittedMap());
   }
 
   private void sendToSequencers(SiteMessage message, Site site) {

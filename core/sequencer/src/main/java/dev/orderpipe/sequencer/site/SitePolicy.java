@@ -46,7 +46,10 @@ public final class SitePolicy implements Policy {
     if (agent.getNewestTimelineId() > map.timeline().id()) {
       return new SiteSealed(agent.getNewestTimelineId());
     }
-    if (health.getEpoch() > state.getEpoch()) { return new ControlRecord.EpochAdopted(health.getEpoch()); } if (map.primary().exists() && state.getSlotTable().isNewerThan(registeredTable)) {
+    if (health.getEpoch() > state.getEpoch()) {
+      return new ControlRecord.EpochAdopted(health.getEpoch());
+    }
+    if (map.primary().exists() && state.getSlotTable().isNewerThan(registeredTable)) {
       Site local = agent.getLocalSite();
       if (!local.equals(map.primary())) {
         return new SiteRegistered(local);

@@ -23,6 +23,7 @@ final class SiteOptions {
   SiteProcedures openSite() throws IOException {
     OptionRanges.checkPositive("--timeout", timeoutSeconds);
     return new SiteProcedures(
-        Cluster.open(directory.getDirectory()).withCurrentSplits(), Duration.ofSeconds(timeoutSeconds));
+        Cluster.open(directory.getDirectory()).withCurrentSplits(),
+        Duration.ofSeconds(timeoutSeconds));
   }
 }

@@ -237,7 +237,11 @@ public final class SplitProcedure {
         .queryOtherSite(layout.config(), parent, site)
         .map(status -> new Standby(site, status.supervisorPort()))
         .orElseThrow(
-            () -> new NotReadyException("the standby of partition " + parent + " does not answer; start it, or run remove-standby"));
+            () ->
+                new NotReadyException(
+                    "the standby of partition "
+                        + parent
+                        + " does not answer; start it, or run remove-standby"));
   }
 
   private String describeProgress(SplitStatus status) {

@@ -1,6 +1,5 @@
 package dev.orderpipe.supervisor.operator;
 
-import dev.orderpipe.protocol.slot.SiteMessage.Action;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.io.system.scheduling.PollingSettings;
 import dev.orderpipe.node.site.SiteOperation;
@@ -10,6 +9,7 @@ import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.site.SiteMap;
 import dev.orderpipe.protocol.site.SiteRole;
+import dev.orderpipe.protocol.slot.SiteMessage.Action;
 import dev.orderpipe.protocol.slot.SiteMessage.Status;
 import dev.orderpipe.sequencer.site.SitePolicy;
 import dev.orderpipe.supervisor.Cluster;
@@ -40,7 +40,9 @@ public record SiteProcedures(Cluster cluster, Duration timeout) {
                 .formatted(getPath()));
       }
     }
-    runPlan(Plan.addStandby(standby), "has not registered the standby, which it does not do during a split");
+    runPlan(
+        Plan.addStandby(standby),
+        "has not registered the standby, which it does not do during a split");
   }
 
   public void removeStandby() throws IOException {
@@ -130,21 +132,26 @@ public record SiteProcedures(Cluster cluster, Duration timeout) {
         .runPlan(Plan.waitUntil(_ -> true), "does not answer");
   }
 
-  /** Also covers the partitions of splits that the configuration lacks, or that commit meanwhile. */
+  /**
+   * Also covers the partitions of splits that the configuration lacks, or that commit meanwhile.
+   */
   private List<Status> runPlan(Plan plan, String failure) throws IOException {
     ClusterConfig config = cluster.config();
     while (true) {
       List<Status> statuses = runPlanOnce(config, plan, failure);
       int mapVersion = statuses.stream().mapToInt(Status::mapVersion).max().orElseThrow();
-      if (mapVersion <= config.getPartitionMap().getVersion()) { return statuses; }
-      else if (plan.action() == Action.ADD_STANDBY) {
-        throw CommandException.forFailure("a split has added a partition meanwhile; repeat the command");
+      if (mapVersion <= config.getPartitionMap().getVersion()) {
+        return statuses;
+      } else if (plan.action() == Action.ADD_STANDBY) {
+        throw CommandException.forFailure(
+            "a split has added a partition meanwhile; repeat the command");
       }
       config = new Cluster(cluster.directory(), config).awaitMapVersion(mapVersion).config();
     }
   }
 
-  private List<Status> runPlanOnce(ClusterConfig config, Plan plan, String failure) throws IOException {
+  private List<Status> runPlanOnce(ClusterConfig config, Plan plan, String failure)
+      throws IOException {
     Key key = cluster.directory().getKeyFiles().readClientKey(Principals.OPERATOR);
     try (SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE)) {
       SiteOperation operation = new SiteOperation(environment, config, key, plan);

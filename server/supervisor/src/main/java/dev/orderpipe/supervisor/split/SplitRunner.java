@@ -1,9 +1,20 @@
 package dev.orderpipe.supervisor.split;
 
+import dev.orderpipe.client.ClusterAccess;
+import dev.orderpipe.client.GatewayClient;
+import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.client.Request;
 import dev.orderpipe.node.split.SplitLayout;
 import dev.orderpipe.node.split.SplitProcedure;
 import dev.orderpipe.node.split.SplitProcedure.Standby;
+import dev.orderpipe.node.status.ClusterStatus;
+import dev.orderpipe.node.status.NodeReport;
+import dev.orderpipe.node.status.NodeState;
+import dev.orderpipe.node.status.NodeSummary;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.partition.ChildSite;
 import dev.orderpipe.protocol.partition.Split;
 import dev.orderpipe.protocol.partition.SplitPlan;
@@ -15,16 +26,21 @@ import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link SplitProcedure} for the cluster directory of this machine. */
 public final class SplitRunner implements SplitProcedure.Listener, AutoCloseable {
-  private static final String SWEEP_METRIC = "risk_split_sweep_active"; private static final int QUERIES_PER_STATUS = 50;
+  private static final String SWEEP_METRIC = "risk_split_sweep_active";
+  private static final int QUERIES_PER_STATUS = 50;
 
-private final Cluster cluster;
+  private final Cluster cluster;
   private final SplitFiles files;
   private final SplitConnection connection;
   private final ChildPlacement placement;
@@ -55,7 +71,8 @@ private final Cluster cluster;
   /** Finishes the split of an interrupted command, if there is one, instead of starting another. */
   public Split splitPartition(Duration timeout) throws IOException {
     Split split = procedure.splitPartition(files.readRequestedPlan(cluster.config()), timeout);
-    finishSweeps(split, timeout); files.deleteRequestedPlan();
+    finishSweeps(split, timeout);
+    files.deleteRequestedPlan();
     return split;
   }
 
@@ -64,22 +81,34 @@ private final Cluster cluster;
    * queries. Until then, both report the firm's undivided budget.
    */
   private void finishSweeps(Split split, Duration timeout) throws IOException {
-    Cluster grown = new Cluster(cluster.directory(), connection.updateLayout(cluster.config()).config());
-    List<NodeConfig> replicas = Stream.of(split.parent(), split.child())
-        .flatMap(partition -> NodeId.getGroup(Role.RISK).stream().map(id -> grown.config().getNode(partition, id))).toList();
+    Cluster grown =
+        new Cluster(cluster.directory(), connection.updateLayout(cluster.config()).config());
+    List<NodeConfig> replicas =
+        Stream.of(split.parent(), split.child())
+            .flatMap(
+                partition ->
+                    NodeId.getGroup(Role.RISK).stream()
+                        .map(id -> grown.config().getNode(partition, id)))
+            .toList();
     long deadlineNs = System.nanoTime() + timeout.toNanos();
-    try (GatewayClient operator = OPEN) {
+    try (GatewayClient operator =
+        GatewayClient.connect(
+            ClusterAccess.readOperator(cluster.directory().path()), GatewaySettings.DEFAULT)) {
       Set<Integer> partitions = Set.of(split.parent(), split.child());
       while (!partitions.isEmpty()) {
         if (System.nanoTime() - deadlineNs >= 0) {
-          throw CommandException.forFailure("both halves serve, but partitions " + partitions + " still hold the other's accounts");
+          throw CommandException.forFailure(
+              "both halves serve, but partitions "
+                  + partitions
+                  + " still hold the other's accounts");
         }
         for (int count = 0; count < QUERIES_PER_STATUS; count++) {
           for (int partition : partitions) {
             operator.submit(new Request().setControlQuery(0).setPartition(partition)).join();
           }
         }
-        partitions = findSweepingPartitions(grown.queryStatus(replicas, /* includeMetrics= */ true));
+        partitions =
+            findSweepingPartitions(grown.queryStatus(replicas, /* includeMetrics= */ true));
       }
     }
   }
@@ -90,13 +119,14 @@ private final Cluster cluster;
     for (NodeSummary summary : status.nodes()) {
       NodeReport report = summary.report();
       if (report != null && summary.getState() == NodeState.ACTIVE) {
-        isSweeping.merge(summary.node().partition(), report.getMetric(SWEEP_METRIC) != 0, Boolean::logicalAnd);
+        isSweeping.merge(
+            summary.node().partition(), report.getMetric(SWEEP_METRIC) != 0, Boolean::logicalAnd);
       }
     }
     return isSweeping.keySet().stream().filter(isSweeping::get).collect(Collectors.toSet());
   }
 
-/** Returns false if there was nothing to cancel. */
+  /** Returns false if there was nothing to cancel. */
   public boolean cancelSplit(Duration timeout) throws IOException {
     isCancelling = true;
     return procedure.cancelSplit(timeout);

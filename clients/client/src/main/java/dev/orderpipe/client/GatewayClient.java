@@ -96,11 +96,12 @@ public final class GatewayClient implements AutoCloseable {
    * fails with a {@link QueryException} if a page is not accepted.
    */
   public CompletableFuture<List<OrderState>> listOpenOrders(long account) {
-    return new PageReader<>(
+    return new OpenOrderReader(
             cursor -> submit(new Request().setOpenOrdersQuery(account, cursor)),
-            Result::getOpenOrders,
-            Comparator.comparingLong(OrderState::sequence))
-        .readAllPages();
+            /* cursor= */ 0,
+            Integer.MAX_VALUE)
+        .readOrders()
+        .thenApply(Page::entries);
   }
 
   /** Like {@link #listOpenOrders}, for its positions by symbol. A long one precedes a short one. */

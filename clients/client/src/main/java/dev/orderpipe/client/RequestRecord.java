@@ -73,8 +73,8 @@ public abstract sealed class RequestRecord permits CommandRequest {
     saveTo(target, 0);
   }
 
-  /** Returns the offset after the copy. */
-  int saveTo(byte[] target, int offset) {
+  /** Like {@link #saveTo(byte[])}, at {@code offset}. Returns the offset after the copy. */
+  public int saveTo(byte[] target, int offset) {
     int length = BatchLayout.getRecordLength(record, 0);
     ByteArrays.putLong(target, offset, account);
     ByteArrays.putInt(target, offset + SAVED_PARTITION_OFFSET, partition);
@@ -91,8 +91,8 @@ public abstract sealed class RequestRecord permits CommandRequest {
     return (Request) this;
   }
 
-  /** Returns the offset after the saved request. */
-  int restoreFrom(byte[] source, int offset) {
+  /** Like {@link #restoreFrom(byte[])}, at {@code offset}. Returns the offset after the request. */
+  public int restoreFrom(byte[] source, int offset) {
     account = ByteArrays.getLong(source, offset);
     partition = ByteArrays.getInt(source, offset + SAVED_PARTITION_OFFSET);
     tradingDay = ByteArrays.getInt(source, offset + SAVED_DAY_OFFSET);
@@ -125,7 +125,8 @@ public abstract sealed class RequestRecord permits CommandRequest {
     return map.getPartition(account);
   }
 
-  long getAccount() {
+  /** Returns the account or the group that selects the partition, or 0. */
+  public long getAccount() {
     return account;
   }
 

@@ -4,7 +4,6 @@ import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.orderpipe.client.OrderState;
 import dev.orderpipe.client.Position;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
@@ -82,9 +81,7 @@ record Operations(SharedPipeline pipeline, Client client) {
 
   Operation listOpenOrders(String accountText, long cursor) {
     long account = parseAccount(accountText);
-    var pages =
-        new PageCollector<OrderState>(
-            cursor, next -> new Request().setOpenOrdersQuery(account, next), Result::getOpenOrders);
+    var pages = new OrderCollector(account, cursor);
     return new Operation(
         pages,
         answer ->

@@ -75,6 +75,7 @@ final class OrderSweeper {
         i < maxRowCount && table.getRowCount() > 2L * table.size() + STEP_INTERVAL;
         i++) {
       orders.dropLastRow();
+      settings.droppedRowCount.set(settings.droppedRowCount.get() + 1);
     }
   }
 

@@ -24,6 +24,7 @@ import dev.orderpipe.protocol.record.ControlQueryDecoder;
 import dev.orderpipe.protocol.record.ControlStateEncoder;
 import dev.orderpipe.protocol.record.InstrumentStateEncoder;
 import dev.orderpipe.protocol.record.OpenOrdersQueryDecoder;
+import dev.orderpipe.protocol.record.OrderCursors;
 import dev.orderpipe.protocol.record.OrderPageEncoder;
 import dev.orderpipe.protocol.record.OrderQueryDecoder;
 import dev.orderpipe.protocol.record.OrderStateEncoder;
@@ -162,13 +163,14 @@ final class RiskQueries {
   }
 
   /**
-   * The cursor is the ordinal before which the page starts. It descends, because a table that
-   * shrinks moves rows to lower ordinals.
+   * See {@link OrderCursors}. The ordinal descends, because a table that shrinks moves rows to
+   * lower ordinals.
    */
   private void appendOrderPage(long cursor, BatchWriter output) {
     OpenOrders orders = state.orders;
     int rowCount = state.accounts.getOpenOrderCount() == 0 ? 0 : orders.getRowCount();
-    int end = cursor <= 0 ? rowCount : (int) Math.min(cursor, rowCount);
+    int cursorOrdinal = OrderCursors.getOrdinal(cursor);
+    int end = cursorOrdinal == 0 ? rowCount : Math.min(cursorOrdinal, rowCount);
     int start = Math.max(0, end - MAX_SEARCHED_ORDINALS);
     int offset = output.getBodyOffset() + OrderPageEncoder.BLOCK_LENGTH;
     for (int i = 0; i < MAX_READ_ROWS && end > start; i++) {
@@ -185,7 +187,11 @@ final class RiskQueries {
       }
       end = ordinal == ABSENT ? start : ordinal;
     }
-    endPage(output, RecordType.ORDER_PAGE, end, offset);
+    endPage(
+        output,
+        RecordType.ORDER_PAGE,
+        OrderCursors.encode(end, state.settings.droppedRowCount.get()),
+        offset);
   }
 
   /** The cursor is a row plus 1. If that has left the account's list, the list starts again. */

@@ -52,6 +52,7 @@ final class RiskSettings {
   final Setting earlyOrderCount;
   final Setting gtcOrderCount;
   final Setting sweepOrdinal;
+  final Setting droppedRowCount;
 
   // FillTotals
   final Setting evictionOrdinal;
@@ -103,6 +104,7 @@ final class RiskSettings {
     staleOrderCount = new Setting(table, 10);
     earlyOrderCount = new Setting(table, 11);
     sweepOrdinal = new Setting(table, 12);
+    droppedRowCount = new Setting(table, 39);
     evictionOrdinal = new Setting(table, 13);
     evictedSequence = new Setting(table, 14);
     dayFillTotalCount = new Setting(table, 15);

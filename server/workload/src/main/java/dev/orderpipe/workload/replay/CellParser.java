@@ -33,6 +33,10 @@ final class CellParser implements FieldSource {
 
   private static final String NUMBER_PUNCTUATION = "+.,' ";
   private static final int CENT_DECIMALS = 2;
+
+  /** No number of this many digits overflows a {@code long}. */
+  private static final int MAX_SAFE_DIGITS = 18;
+
   private static final BigInteger TWO_ZEROS = BigInteger.valueOf(100);
 
   private final CsvTable table;
@@ -45,7 +49,13 @@ final class CellParser implements FieldSource {
 
   @Override
   public String getText(Column column) {
-    return table.getCell(column).replace('\u00a0', ' ').strip();
+    String cell = table.getCell(column);
+    for (int index = 0; index < cell.length(); index++) {
+      if (cell.charAt(index) <= ' ' || cell.charAt(index) > '~') {
+        return cell.replace('\u00a0', ' ').strip();
+      }
+    }
+    return cell;
   }
 
   /** Spaces are printable, so they are part of an ID. */
@@ -75,11 +85,16 @@ final class CellParser implements FieldSource {
 
   @Override
   public long parseInteger(Column column, long min, long max) throws MalformedFileException {
-    String text = getPlainNumber(column, /* decimalCount= */ 0);
+    String text = table.getCell(column);
     long value;
     try {
       value =
-          Long.parseLong(text.contains(".") ? ZERO_DECIMALS.matcher(text).replaceFirst("") : text);
+          hasOnlyDigits(text) && text.length() <= MAX_SAFE_DIGITS
+              ? parseDigits(text)
+              : Long.parseLong(
+                  ZERO_DECIMALS
+                      .matcher(getPlainNumber(column, /* decimalCount= */ 0))
+                      .replaceFirst(""));
     } catch (NumberFormatException _) {
       throw createRuleError(column, "a 64-bit integer without digit grouping");
     }
@@ -93,7 +108,9 @@ final class CellParser implements FieldSource {
   @Override
   public String getAccount() throws MalformedFileException {
     String text = getText(Column.ACCOUNT);
-    if (hasOnlyDigits(text) || !NUMBER_LIKE.matcher(text).matches()) {
+    if (hasOnlyDigits(text)
+        || (!text.isEmpty() && text.charAt(0) > '9')
+        || !NUMBER_LIKE.matcher(text).matches()) {
       return text;
     }
     try {
@@ -140,7 +157,18 @@ final class CellParser implements FieldSource {
     return !text.isEmpty();
   }
 
+  private static long parseDigits(String digits) {
+    long value = 0;
+    for (int index = 0; index < digits.length(); index++) {
+      value = 10 * value + (digits.charAt(index) - '0');
+    }
+    return value;
+  }
+
   private boolean isReformattedInteger(String id) {
+    if (id.isEmpty() || id.charAt(0) > '9') {
+      return false;
+    }
     for (int i = 0; i < NUMBER_PUNCTUATION.length(); i++) {
       if (id.indexOf(NUMBER_PUNCTUATION.charAt(i)) > 0) {
         return REFORMATTED_INTEGER.matcher(id).matches()
@@ -153,6 +181,9 @@ final class CellParser implements FieldSource {
   /** Returns the cell with a decimal point instead of a comma, and without grouping or exponent. */
   private String getPlainNumber(Column column, int decimalCount) throws MalformedFileException {
     String text = getText(column);
+    if (hasOnlyDigits(text)) {
+      return text;
+    }
     if (text.contains(",") && GROUPED_BY_COMMAS.matcher(text).matches()) {
       return text.replace(",", "");
     }

@@ -94,8 +94,12 @@ final class CsvReader {
 
   private String readPlainCell() {
     int start = position;
-    int end = line.indexOf(delimiter, start);
-    position = end < 0 ? line.length() : end;
+    // Cells are too short for the vectorized search of String.indexOf.
+    int end = start;
+    while (end < line.length() && line.charAt(end) != delimiter) {
+      end++;
+    }
+    position = end;
     String cell = line.substring(start, position);
     return stripsPadding ? cell.strip() : cell;
   }

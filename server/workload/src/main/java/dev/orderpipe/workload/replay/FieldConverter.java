@@ -49,12 +49,32 @@ final class FieldConverter {
   }
 
   <E extends Enum<E>> E parseKeyword(Column column, List<E> keywords) throws IOException {
-    String text = source.getText(column).replace('-', '_').replace(' ', '_');
-    for (E keyword : keywords) {
-      if (keyword.name().equalsIgnoreCase(text)) {
+    String text = source.getText(column);
+    for (int index = 0; index < keywords.size(); index++) {
+      E keyword = keywords.get(index);
+      if (matchesKeyword(text, keyword.name())) {
         return keyword;
       }
     }
     throw source.createRuleError(column, "one of " + keywords.toString().toLowerCase(Locale.ROOT));
+  }
+
+  /** Ignores the case of ASCII letters, and takes a hyphen or a space for an underscore. */
+  private static boolean matchesKeyword(String text, String name) {
+    if (text.length() != name.length()) {
+      return false;
+    }
+    for (int index = 0; index < name.length(); index++) {
+      char actual = text.charAt(index);
+      char expected = name.charAt(index);
+      boolean isVariant =
+          expected == '_'
+              ? actual == '-' || actual == ' '
+              : actual == Character.toLowerCase(expected);
+      if (actual != expected && !isVariant) {
+        return false;
+      }
+    }
+    return true;
   }
 }

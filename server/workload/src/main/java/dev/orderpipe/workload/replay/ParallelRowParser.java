@@ -1,8 +1,11 @@
 package dev.orderpipe.workload.replay;
 
+import dev.orderpipe.client.Request;
+import dev.orderpipe.protocol.ByteArrays;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -22,14 +25,15 @@ final class ParallelRowParser {
   private static final int MAX_THREAD_COUNT = 12;
 
   private static final int CHUNKS_PER_THREAD = 3;
+  private static final int ENTRY_HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
   /** Receives the rows in the order of the file. */
   interface RowHandler {
-    /** {@code encodedRow} is a result of {@link RequestRow#encodeTo}, without its row number. */
-    void onRow(long timeMicros, int gatewayId, ByteBuffer encodedRow) throws IOException;
+    /** {@code encodedRow} is a result of {@link SpooledRow#encodeRow}. */
+    void onRow(long timeMicros, ByteBuffer encodedRow) throws IOException;
   }
 
-  /** Each row is its time, its gateway, its length and its encoding. */
+  /** Each row is its time, the offset of its end, and its encoding. */
   private record Rows(ByteBuffer entries, long lineCount) {}
 
   private record Chunk(String text, CompletableFuture<Optional<Rows>> rows) {}
@@ -106,31 +110,28 @@ final class ParallelRowParser {
     long firstLineNumber = table.getLineNumber();
     RowParser parser = new RowParser(table, gatewayCount, hasExactIds);
     RequestRow row = new RequestRow();
-    ByteBuffer encoded = ByteBuffer.allocate(SortedSpool.MAX_RECORD_BYTES);
-    ByteBuffer entries = ByteBuffer.allocate(2 * textLength);
+    Request request = new Request();
+    byte[] entries = new byte[2 * textLength + ENTRY_HEADER_BYTES + SpooledRow.MAX_BYTES];
+    int offset = 0;
     while (parser.parseNextRow(row)) {
-      int length = row.encodeTo(encoded).remaining();
-      if (entries.remaining() < Long.BYTES + 2 * Character.BYTES + length) {
-        entries =
-            ByteBuffer.allocate(2 * entries.capacity() + 2 * encoded.capacity())
-                .put(entries.flip());
+      if (entries.length - offset < ENTRY_HEADER_BYTES + SpooledRow.MAX_BYTES) {
+        entries = Arrays.copyOf(entries, 2 * entries.length);
       }
-      entries
-          .putLong(row.timeMicros)
-          .putChar((char) row.gatewayId)
-          .putChar((char) length)
-          .put(encoded);
+      int end = SpooledRow.encodeRow(row, request, entries, offset + ENTRY_HEADER_BYTES);
+      ByteArrays.putLong(entries, offset, row.timeMicros);
+      ByteArrays.putInt(entries, offset + Long.BYTES, end);
+      offset = end;
     }
-    return new Rows(entries.flip(), table.getLineNumber() - firstLineNumber);
+    return new Rows(ByteBuffer.wrap(entries, 0, offset), table.getLineNumber() - firstLineNumber);
   }
 
   private static void passRows(ByteBuffer entries, RowHandler handler) throws IOException {
-    for (int end = entries.limit(); entries.position() < end; entries.limit(end)) {
-      long timeMicros = entries.getLong();
-      int gatewayId = entries.getChar();
-      int rowEnd = entries.getChar() + entries.position();
-      handler.onRow(timeMicros, gatewayId, entries.limit(rowEnd));
-      entries.position(rowEnd);
+    byte[] bytes = entries.array();
+    for (int offset = 0, end = entries.limit(), rowEnd; offset < end; offset = rowEnd) {
+      rowEnd = ByteArrays.getInt(bytes, offset + Long.BYTES);
+      handler.onRow(
+          ByteArrays.getLong(bytes, offset),
+          entries.limit(rowEnd).position(offset + ENTRY_HEADER_BYTES));
     }
   }
 }

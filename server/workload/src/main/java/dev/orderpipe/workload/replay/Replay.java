@@ -137,13 +137,13 @@ public final class Replay implements AutoCloseable {
   /** Decodes rows and formats results without sending anything, so that this code is compiled. */
   private void warmUpFileHandling() throws IOException {
     SpoolReader rows = requests.openReader();
-    RequestRow row = new RequestRow();
+    SpooledRow row = new SpooledRow();
     Request request = new Request();
     Answer answer = new Answer();
     try (ResultWriter writer =
         new ResultWriter(OutputStream.nullOutputStream(), /* arriveInRowOrder= */ true)) {
       for (long number = 0; number < MIN_WARM_UP_ROWS; number++) {
-        row.decodeFrom(rows.readNext());
+        row.readFrom(rows);
         row.toRequest(request);
         answer.setResult(Reason.OK, number, number % 2 == 0, /* resubmitted= */ false);
         writer.writeResult(row, 0, answer.setTimeNs((row.timeMicros + number) * 1000));
@@ -153,7 +153,7 @@ public final class Replay implements AutoCloseable {
 
   private void writeResults(GatewayLoop loop, ResultWriter writer) throws IOException {
     SpoolReader rows = requests.openReader();
-    RequestRow row = new RequestRow();
+    SpooledRow row = new SpooledRow();
     Answer answer = new Answer();
     for (long number = 0; rows.hasNext(); number++) {
       while (!history.hasAnswer(number)) {
@@ -162,7 +162,7 @@ public final class Replay implements AutoCloseable {
         loop.awaitMoreAnswers();
       }
       history.readAnswer(number, answer);
-      row.decodeResultFields(rows.readNext());
+      row.readFrom(rows);
       writer.writeResult(row, answer.getPartition(), answer);
       counts.countAnswer(answer);
       // The sender reads the released count for every submission.

@@ -14,7 +14,7 @@ import java.io.UncheckedIOException;
 
 /** Sends each row once, at its time. Request numbers count the rows in the order of sending. */
 final class ReplaySender implements RequestSource {
-  private final RequestRow row = new RequestRow();
+  private final SpooledRow row = new SpooledRow();
   private final Request request = new Request();
   private final Answer answer = new Answer();
   private final SpoolReader rows;
@@ -59,7 +59,9 @@ final class ReplaySender implements RequestSource {
         return false;
       }
       if (refusal != null) {
-        answer.setRefusal(refusal).setPartition(gateway.getPartition(row.account));
+        answer
+            .setRefusal(refusal)
+            .setPartition(gateway.getPartition(row.toRequest(request).getAccount()));
         recordAnswer(nextNumber, nowNs);
       }
       readNextRow();
@@ -94,7 +96,7 @@ final class ReplaySender implements RequestSource {
     nextDeadlineNs = Long.MAX_VALUE;
     if (rows.hasNext()) {
       try {
-        row.decodeFrom(rows.readNext());
+        row.readFrom(rows);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -63,7 +63,7 @@ public final class RequestFile implements Closeable {
     return spool.wasAppendedInOrder();
   }
 
-  /** Returns a reader of encoded {@link RequestRow}s in the order of sending. */
+  /** Returns a reader of {@link SpooledRow}s in the order of sending. */
   SpoolReader openReader() throws IOException {
     return spool.openReader();
   }
@@ -75,8 +75,8 @@ public final class RequestFile implements Closeable {
 
   private void spoolRows(ParallelRowParser parser, LongConsumer progress) throws IOException {
     parser.parseRows(
-        (timeMicros, gatewayId, row) -> {
-          RequestRow.putRowNumber(row, ++rowCount);
+        (timeMicros, row) -> {
+          int gatewayId = SpooledRow.putRowNumber(row, ++rowCount);
           spool.appendRecord(timeMicros, row);
           gatewayIds.set(gatewayId);
           if (rowCount % PROGRESS_INTERVAL_ROWS == 0) {

@@ -2,12 +2,12 @@ package dev.orderpipe.workload.replay;
 
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.workload.history.Answer;
-import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import org.agrona.AsciiEncoding;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a result file in row order, without allocating per row. No field ever needs quotes. */
@@ -15,8 +15,6 @@ final class ResultWriter implements Closeable {
   private static final String HEADER =
       "row,outcome,reason,partition,sequence,duplicate,latency_us,trading_day\n";
   private static final int BUFFER_BYTES = 64 << 10;
-
-  private static final int MAX_DIGITS = 20;
 
   /** By the code of a reason: its outcome and its name, between commas. */
   private static final byte[][] REASON_FIELDS = new byte[Byte.MAX_VALUE][];
@@ -30,30 +28,34 @@ final class ResultWriter implements Closeable {
     }
   }
 
-  private final byte[] digits = new byte[MAX_DIGITS];
-  private final ByteBuffer lineBytes = ByteBuffer.allocate(SortedSpool.MAX_RECORD_BYTES);
+  private final byte[] lines = new byte[BUFFER_BYTES + SortedSpool.MAX_RECORD_BYTES];
+  private final ByteBuffer lineView = ByteBuffer.wrap(lines);
   private final OutputStream output;
 
   /** Restores the row order; null if the results arrive in it. */
   private final @Nullable SortedSpool spool;
 
+  /** The bytes of {@link #lines} that wait for the output. */
+  private int length;
+
   ResultWriter(OutputStream output, boolean arriveInRowOrder) throws IOException {
-    this.output = new BufferedOutputStream(output, BUFFER_BYTES);
-    this.output.write(HEADER.getBytes(StandardCharsets.US_ASCII));
+    this.output = output;
+    length = putBytes(toBytes(HEADER), 0);
     spool = arriveInRowOrder ? null : new SortedSpool();
   }
 
-  void writeResult(RequestRow row, int partition, Answer answer) throws IOException {
-    formatLine(row, partition, answer);
-
+  void writeResult(SpooledRow row, int partition, Answer answer) throws IOException {
+    int end = formatLine(row, partition, answer);
     if (spool == null) {
-      writeLine(lineBytes.flip());
+      advanceTo(end);
     } else {
-      spool.appendRecord(row.rowNumber, lineBytes.flip());
+      spool.appendRecord(row.rowNumber, lineView.limit(end).position(length));
     }
   }
 
   void flush() throws IOException {
+    output.write(lines, 0, length);
+    length = 0;
     output.flush();
   }
 
@@ -62,46 +64,65 @@ final class ResultWriter implements Closeable {
   public void close() throws IOException {
     if (spool != null) {
       try (spool) {
-        SpoolReader lines = spool.openReader();
-        while (lines.hasNext()) {
-          writeLine(lines.readNext());
+        SpoolReader sorted = spool.openReader();
+        while (sorted.hasNext()) {
+          ByteBuffer line = sorted.readNext();
+          line.get(0, lines, length, line.limit());
+          advanceTo(length + line.limit());
         }
       }
     }
     flush();
   }
 
-  private void formatLine(RequestRow row, int partition, Answer answer) {
+  /** Writes the line at {@link #length}, and returns its end. */
+  private int formatLine(SpooledRow row, int partition, Answer answer) {
     Reason reason = answer.getReason();
-    lineBytes.clear();
-    putNumber(row.rowNumber).put(REASON_FIELDS[reason.code()]);
-    putNumber(partition).put((byte) ',');
+    int offset = putBytes(REASON_FIELDS[reason.code()], putNumber(row.rowNumber, length));
+    offset = putNumber(partition, offset);
+    lines[offset++] = ',';
     if (reason.outcome().isDecision()) {
-      putNumber(answer.getSequence());
+      offset = putNumber(answer.getSequence(), offset);
     }
-    lineBytes.put(answer.isDuplicate() ? DUPLICATE_FIELD : ORIGINAL_FIELD);
-    putNumber(answer.getTimeNs() / 1000 - row.timeMicros).put((byte) ',');
-    putNumber(row.tradingDay).put((byte) '\n');
+    offset = putBytes(answer.isDuplicate() ? DUPLICATE_FIELD : ORIGINAL_FIELD, offset);
+    offset = putNumber(answer.getTimeNs() / 1000 - row.timeMicros, offset);
+    lines[offset++] = ',';
+    offset = putNumber(row.tradingDay, offset);
+    lines[offset] = '\n';
+    return offset + 1;
   }
 
-  private ByteBuffer putNumber(long value) {
-    int start = digits.length;
-    long rest = Math.abs(value);
-    do {
-      digits[--start] = (byte) ('0' + rest % 10);
-      rest /= 10;
-    } while (rest != 0);
+  private int putNumber(long value, int offset) {
+    int start = offset;
     if (value < 0) {
-      digits[--start] = '-';
+      lines[start++] = '-';
     }
-    return lineBytes.put(digits, start, digits.length - start);
+    long rest = Math.abs(value);
+    int end = start + AsciiEncoding.digitCount(rest);
+    int index = end;
+    for (; rest >= 100; rest /= 100) {
+      int pair = (int) (rest % 100);
+      lines[--index] = (byte) ('0' + pair % 10);
+      lines[--index] = (byte) ('0' + pair / 10);
+    }
+    lines[index - 1] = (byte) ('0' + rest % 10);
+    lines[start] = (byte) ('0' + (rest < 10 ? rest : rest / 10));
+    return end;
+  }
+
+  private int putBytes(byte[] field, int offset) {
+    System.arraycopy(field, 0, lines, offset, field.length);
+    return offset + field.length;
+  }
+
+  private void advanceTo(int end) throws IOException {
+    length = end;
+    if (length > BUFFER_BYTES) {
+      flush();
+    }
   }
 
   private static byte[] toBytes(String text) {
     return text.getBytes(StandardCharsets.US_ASCII);
-  }
-
-  private void writeLine(ByteBuffer bytes) throws IOException {
-    output.write(bytes.array(), bytes.arrayOffset(), bytes.limit());
   }
 }

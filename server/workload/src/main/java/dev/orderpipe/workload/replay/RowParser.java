@@ -27,7 +27,7 @@ final class RowParser {
     splitNumberCheck = new SplitNumberCheck(table, NUMERIC_COLUMNS, this::isValidRow);
   }
 
-  /** Sets all fields of {@code row} but its number. Returns false at the end of the file. */
+  /** Returns false at the end of the file. */
   boolean parseNextRow(RequestRow row) throws IOException {
     if (!table.moveToNextRow()) {
       return false;

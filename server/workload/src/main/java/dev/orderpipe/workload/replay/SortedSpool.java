@@ -22,7 +22,7 @@ final class SortedSpool implements Closeable {
   /** Each record is preceded by its key and its length. */
   static final int HEADER_BYTES = Long.BYTES + Short.BYTES;
 
-  static final int MAX_RECORD_BYTES = 288;
+  static final int MAX_RECORD_BYTES = SpooledRow.MAX_BYTES;
   private static final int CHUNK_BYTES = 4 << 20;
 
   private final FileChannel file;
@@ -45,8 +45,15 @@ final class SortedSpool implements Closeable {
     if (chunk.remaining() < HEADER_BYTES + MAX_RECORD_BYTES) {
       writeChunk();
     }
-    recordOffsets.addInt(chunk.position());
-    chunk.putLong(key).putShort((short) content.remaining()).put(content);
+    int offset = chunk.position();
+    int length = content.remaining();
+    recordOffsets.addInt(offset);
+    System.arraycopy(
+        content.array(), content.position(), chunk.array(), offset + HEADER_BYTES, length);
+    chunk
+        .putLong(offset, key)
+        .putShort(offset + Long.BYTES, (short) length)
+        .position(offset + HEADER_BYTES + length);
     wasAppendedInOrder &= key >= lastAppendedKey;
     lastAppendedKey = key;
   }

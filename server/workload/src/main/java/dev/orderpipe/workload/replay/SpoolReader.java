@@ -18,6 +18,8 @@ final class SpoolReader {
 
   private final ByteBuffer content = ByteBuffer.allocate(SortedSpool.MAX_RECORD_BYTES);
 
+  private long lastKey;
+
   SpoolReader(FileChannel file, List<Long> runStarts) throws IOException {
     long end = file.size();
     for (long start : runStarts.reversed()) {
@@ -30,10 +32,16 @@ final class SpoolReader {
     return !runs.isEmpty();
   }
 
+  /** Returns the key of the last result of {@link #readNext}. */
+  long getLastKey() {
+    return lastKey;
+  }
+
   /** Returns the record with the lowest remaining key. It is valid until the next call. */
   ByteBuffer readNext() throws IOException {
     if (runs.size() == 1) {
       Run only = runs.element();
+      lastKey = only.getKey();
       only.copyRecordTo(content);
       if (!only.bufferNextRecord()) {
         runs.clear();
@@ -41,6 +49,7 @@ final class SpoolReader {
       return content;
     }
     Run run = runs.remove();
+    lastKey = run.getKey();
     run.copyRecordTo(content);
     addUnlessEmpty(run);
     return content;
@@ -71,7 +80,8 @@ final class SpoolReader {
     void copyRecordTo(ByteBuffer target) {
       int length = buffer.getShort(buffer.position() + Long.BYTES);
       int offset = buffer.position() + SortedSpool.HEADER_BYTES;
-      target.clear().put(0, buffer, offset, length).limit(length);
+      System.arraycopy(buffer.array(), offset, target.array(), 0, length);
+      target.clear().limit(length);
       buffer.position(offset + length);
     }
 

@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -20,8 +20,8 @@ class ParallelRowParserTest {
   @ValueSource(strings = {"\n", "\r\n", "\r"})
   void returnsEveryRowOnceWhereverTheChunksEnd(String lineEnd) throws IOException {
     for (int chunkLength = 1; chunkLength < MAX_CHUNK_LENGTH; chunkLength++) {
-      assertThat(parseIds(createText("").replace("\n", lineEnd), chunkLength))
-          .isEqualTo(IntStream.range(0, ROW_COUNT).mapToObj(row -> "D-" + row).toList());
+      assertThat(parseTimes(createText("").replace("\n", lineEnd), chunkLength))
+          .isEqualTo(LongStream.range(0, ROW_COUNT).boxed().toList());
     }
   }
 
@@ -30,7 +30,7 @@ class ParallelRowParserTest {
   void namesTheLineOfTheFirstError(String lastRows) {
     for (int chunkLength = 1; chunkLength < MAX_CHUNK_LENGTH; chunkLength++) {
       int length = chunkLength;
-      assertThatThrownBy(() -> parseIds(createText(lastRows).replace("\n", "\r\n"), length))
+      assertThatThrownBy(() -> parseTimes(createText(lastRows).replace("\n", "\r\n"), length))
           .isInstanceOf(MalformedFileException.class)
           .hasMessageStartingWith("line " + (2 + 4 * ROW_COUNT));
     }
@@ -40,26 +40,21 @@ class ParallelRowParserTest {
   private static String createText(String lastRows) {
     StringBuilder text = new StringBuilder("time_us,gateway,type,account,id,amount,note\n");
     for (int row = 0; row < ROW_COUNT; row++) {
-      text.append("0,1,deposit,1,D-").append(row).append(",5,\"first\n\"\"second\"\"\nthird\"\n\n");
+      text.append(row).append(",1,deposit,1,D,5,\"first\n\"\"second\"\"\nthird\"\n\n");
     }
     return text + lastRows;
   }
 
-  private static List<String> parseIds(String text, int chunkLength) throws IOException {
+  private static List<Long> parseTimes(String text, int chunkLength) throws IOException {
     CsvTable header =
         new CsvTable(
             new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)),
             Column.OF_REQUESTS,
             RowParser.REQUIRED_COLUMNS,
             List.of());
-    List<String> ids = new ArrayList<>();
-    RequestRow row = new RequestRow();
+    List<Long> times = new ArrayList<>();
     new ParallelRowParser(header, chunkLength, /* gatewayCount= */ 1, /* hasExactIds= */ false)
-        .parseRows(
-            (_, _, encoded) -> {
-              row.decodeFrom(encoded);
-              ids.add(row.id.toString());
-            });
-    return ids;
+        .parseRows((timeMicros, _) -> times.add(timeMicros));
+    return times;
   }
 }

@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.orderpipe.client.AsciiText;
+import dev.orderpipe.client.Request;
 import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Prices;
 import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.simulatedio.KnownIssue;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -40,7 +40,6 @@ class RequestFileTest {
     assertThat(rows.get(0).money).isEqualTo(50_000_000);
     assertThat(rows.get(1))
         .extracting(
-            "rowNumber",
             "timeMicros",
             "gatewayId",
             "type",
@@ -50,7 +49,7 @@ class RequestFileTest {
             "side",
             "quantity",
             "money")
-        .hasToString("[2, 40, 1, ORDER, 17, A-1, BRK.B, BUY, 10, 4125000]");
+        .hasToString("[40, 1, ORDER, 17, A-1, BRK.B, BUY, 10, 4125000]");
     assertThat(rows.get(2).orderId).hasToString("A-1");
   }
 
@@ -224,8 +223,8 @@ class RequestFileTest {
     String rows = "9,1,deposit,1,a,,,,,1,\n5,1,deposit,1,b,,,,,1,\n\n9,1,deposit,1,c,,,,,1,\n";
 
     assertThat(readRows(HEADER + rows))
-        .extracting(row -> row.rowNumber)
-        .containsExactly(2L, 1L, 3L);
+        .extracting(row -> row.id.toString())
+        .containsExactly("b", "a", "c");
   }
 
   @ParameterizedTest
@@ -385,12 +384,36 @@ class RequestFileTest {
     try (RequestFile file =
         RequestFile.read(
             new ByteArrayInputStream(bytes), 20, List.of("trading_desk"), hasExactIds, _ -> {})) {
-      SpoolReader reader = file.openReader();
-      while (reader.hasNext()) {
-        rows.add(new RequestRow());
-        rows.getLast().decodeFrom(ByteBuffer.wrap(reader.readNext().array().clone()));
+      List<RequestRow> parsed = new ArrayList<>();
+      RowParser parser =
+          new RowParser(
+              new CsvTable(
+                  new ByteArrayInputStream(bytes),
+                  Column.OF_REQUESTS,
+                  RowParser.REQUIRED_COLUMNS,
+                  List.of("trading_desk")),
+              20,
+              hasExactIds);
+      for (RequestRow row = new RequestRow(); parser.parseNextRow(row); row = new RequestRow()) {
+        parsed.add(row);
       }
+      for (SpoolReader reader = file.openReader(); reader.hasNext(); ) {
+        SpooledRow spooled = new SpooledRow().readFrom(reader);
+        RequestRow row = parsed.get((int) spooled.rowNumber - 1);
+        assertThat(List.of(spooled.timeMicros, spooled.gatewayId, spooled.tradingDay))
+            .isEqualTo(List.of(row.timeMicros, row.gatewayId, row.tradingDay));
+        assertThat(saveRequest(spooled.toRequest(new Request())))
+            .isEqualTo(saveRequest(row.toRequest(new Request())));
+        rows.add(row);
+      }
+      assertThat(rows).hasSameSizeAs(parsed);
     }
     return rows;
+  }
+
+  private static byte[] saveRequest(Request request) {
+    byte[] saved = new byte[Request.SAVED_BYTES];
+    request.saveTo(saved);
+    return saved;
   }
 }

@@ -31,7 +31,7 @@ class ResultWriterTest {
 
   private static void writeResult(ResultWriter writer, long rowNumber, Answer answer)
       throws IOException {
-    RequestRow row = new RequestRow();
+    SpooledRow row = new SpooledRow();
     row.rowNumber = rowNumber;
     row.timeMicros = 100;
     row.tradingDay = answer.getReason() == Reason.UNAVAILABLE ? 0 : 20270110;

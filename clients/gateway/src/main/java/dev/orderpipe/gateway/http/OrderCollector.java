@@ -1,0 +1,71 @@
+package dev.orderpipe.gateway.http;
+
+import dev.orderpipe.client.OpenOrderReader;
+import dev.orderpipe.client.OrderState;
+import dev.orderpipe.client.Page;
+import dev.orderpipe.client.Request;
+import dev.orderpipe.client.Result;
+import dev.orderpipe.gateway.dispatch.Answer;
+import dev.orderpipe.gateway.dispatch.SharedPipeline;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one page of a response with an account's open orders. Used once. */
+final class OrderCollector implements Operation.Calls {
+  private static final int TARGET_ENTRY_COUNT = 1000;
+
+  private final long account;
+  private final long cursor;
+
+  private volatile Page<OrderState> page = new Page<>(List.of(), 0);
+  private volatile @Nullable Answer lastAnswer;
+
+  OrderCollector(long account, long cursor) {
+    this.account = account;
+    this.cursor = cursor;
+  }
+
+  /** {@code listener} gets the answer to the last query, or to the first that has failed. */
+  @Override
+  public void submitCalls(SharedPipeline pipeline, Consumer<Answer> listener) {
+    var _ =
+        new OpenOrderReader(next -> submitQuery(pipeline, next), cursor, TARGET_ENTRY_COUNT)
+            .readOrders()
+            .whenComplete(
+                (orders, _) -> {
+                  page = orders == null ? page : orders;
+                  listener.accept(Objects.requireNonNull(lastAnswer));
+                });
+  }
+
+  /** Valid after an accepted answer. */
+  Page<OrderState> getPage() {
+    return page;
+  }
+
+  private CompletableFuture<Result> submitQuery(SharedPipeline pipeline, long nextCursor) {
+    CompletableFuture<Result> future = new CompletableFuture<>();
+    pipeline.submitCall(
+        new Request().setOpenOrdersQuery(account, nextCursor),
+        answer -> {
+          Answer previous = lastAnswer;
+          if (previous == null || hasPage(previous)) {
+            lastAnswer = answer;
+          }
+          if (answer instanceof Answer.Decided(Result result)) {
+            future.complete(result);
+          } else {
+            future.cancel(/* mayInterruptIfRunning= */ false);
+          }
+        });
+    pipeline.flushCalls();
+    return future;
+  }
+
+  private static boolean hasPage(Answer answer) {
+    return answer instanceof Answer.Decided(Result result) && result.getOpenOrders() != null;
+  }
+}

@@ -10,26 +10,30 @@ import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import org.HdrHistogram.Histogram;
 
 /**
- * Times the snapshots and the load of a table with rows like those of open orders. The arguments
- * are an empty directory and the number of rows.
+ * Times the growth, the snapshots and the load of a table with rows like those of open orders. The
+ * arguments are an empty directory and the number of rows.
  */
 public final class TableBenchmark implements Agent {
   private static final int[] COLUMN_BITS = {62, 32, 50, 28, 32, 22, 10, 0, 0};
 
   /** The rows replaced before each snapshot, at random positions, in percent. */
-  private static final int[] CHANGED_PERCENTS = {0, 1, 1, 1, 10, 10, 1, 1};
+  private static final int[] CHANGED_PERCENTS = {0, 0, 1, 1, 1, 10, 10, 1, 1};
+
+  private static final long INSERTION_INTERVAL_NS = 500;
+  private static final int BATCH_SIZE = 256;
 
   private final SplittableRandom random = new SplittableRandom();
   private final long[] columns = new long[COLUMN_BITS.length];
   private final SystemEnvironment environment;
   private final TableSet tables;
   private final LongTable table;
+  private boolean isGrowing = true;
 
   private TableBenchmark(SystemEnvironment environment, FileStore store) {
     this.environment = environment;
@@ -52,9 +56,10 @@ public final class TableBenchmark implements Agent {
     }
   }
 
+  /** Reports work while the table grows, so that the environment does not block. */
   @Override
   public int doWork(long nowNs) {
-    return 0;
+    return isGrowing ? 1 : 0;
   }
 
   @Override
@@ -63,9 +68,7 @@ public final class TableBenchmark implements Agent {
   }
 
   private List<StoredFile> writeSnapshots(int rowCount) {
-    while (table.size() < rowCount) {
-      insertRow();
-    }
+    growTable(rowCount);
     List<StoredFile> snapshot = List.of();
     for (int percent : CHANGED_PERCENTS) {
       for (int i = 0; i < rowCount / 100 * percent; i++) {
@@ -85,8 +88,37 @@ public final class TableBenchmark implements Agent {
     return snapshot;
   }
 
+  /** Inserts 2,000,000 rows per second, and prints the durations of the insertions. */
+  private void growTable(int rowCount) {
+    Histogram durationsNs = new Histogram(2);
+    long startNs = System.nanoTime();
+    while (table.size() < rowCount) {
+      while (System.nanoTime() - startNs < table.size() * INSERTION_INTERVAL_NS) {
+        Thread.onSpinWait();
+      }
+      for (int i = 0; i < BATCH_SIZE; i++) {
+        long insertionStartNs = System.nanoTime();
+        insertRow();
+        durationsNs.recordValue(System.nanoTime() - insertionStartNs);
+      }
+      tables.replenishSpareMemory();
+      environment.runCycle(this);
+    }
+    isGrowing = false;
+    System.out.printf(
+        "insert_p50_ns=%d insert_p9999_us=%d insert_max_us=%d inserts_over_200_us=%d"
+            + " resident_bytes_per_row=%d%n",
+        durationsNs.getValueAtPercentile(50),
+        durationsNs.getValueAtPercentile(99.99) / 1000,
+        durationsNs.getMaxValue() / 1000,
+        durationsNs.getCountBetweenValues(200_000, durationsNs.getMaxValue()),
+        tables.computeResidentBytes() / rowCount);
+  }
+
   private void insertRow() {
-    Arrays.setAll(columns, column -> random.nextLong(1L << COLUMN_BITS[column]));
+    for (int column = 0; column < columns.length; column++) {
+      columns[column] = random.nextLong(1L << COLUMN_BITS[column]);
+    }
     columns[0] |= 1;
     table.insertRow(columns);
   }

@@ -39,3 +39,8 @@ The tunnel delivered at most 200 MB/s to an 8-core machine, and 55 MB/s to a one
 There were 157 rounds per second. In each, a follower's machine sent 25 datagrams, of which 12 were replies, and a log write took 1.2 to 1.7 ms from submission to completion.
 A datagram between machines costs about 60 us on each side there, four times the emulation's. The copies that the design requires are about 12 out and 12 in per round,
 so 1.5 ms of a core that also runs four processes with cold caches. A relay between gateways and partitions would not change that, and would add two hops and two waits.
+
+## Second question: the settings of a one-core server
+
+The shortest round interval, and the choice of C1 alone, come from the emulation, where a datagram costs a quarter as much. Are they right for a partition of a fleet, which has
+50 gateways and 2,700 requests/s? Machines differ more than settings, so four sets of three servers and a load machine each run every variant.

@@ -39,9 +39,9 @@ class GatewaySplitTest {
   void keepsEachAccountsOrderThroughSplits(int stepsBetweenSplits) throws IOException {
     GatewayFixture client = startGateway();
     submitSteps(client, 10);
-    splitPartition(0, 1, 2 * QUARTER);
+    splitPartition(0, 1, 2L << 62);
     submitSteps(client, stepsBetweenSplits);
-    splitPartition(1, 2, 3 * QUARTER);
+    splitPartition(1, 2, 3L << 62);
     submitSteps(client, stepsBetweenSplits);
     splitPartition(0, 3, QUARTER);
     submitSteps(client, 100);
@@ -51,8 +51,8 @@ class GatewaySplitTest {
 
   @Test
   void connectsWithAConfigurationThatIsSeveralSplitsOld() throws IOException {
-    splitPartition(0, 1, 2 * QUARTER);
-    splitPartition(1, 2, 3 * QUARTER);
+    splitPartition(0, 1, 2L << 62);
+    splitPartition(1, 2, 3L << 62);
     splitPartition(0, 3, QUARTER);
     GatewayFixture client = startGateway();
 
@@ -67,7 +67,7 @@ class GatewaySplitTest {
     GatewayFixture client = startGateway();
     int day = client.gateway.getTradingDay(0);
     partitions.get(1).available = false;
-    splitPartition(0, 1, 2 * QUARTER);
+    splitPartition(0, 1, 2L << 62);
     partitions.get(1).tradingDay = 0;
     submitSteps(client, 200);
 
@@ -81,7 +81,7 @@ class GatewaySplitTest {
   void reportsNoResultBeforeItKnowsThePrecedingSplit() throws IOException {
     GatewayFixture client = startGateway();
     partitions.getFirst().answersSplitRequests = false;
-    splitPartition(0, 1, 2 * QUARTER);
+    splitPartition(0, 1, 2L << 62);
     submitSteps(client, 100);
     assertThat(client.results).isEmpty();
 
@@ -95,9 +95,9 @@ class GatewaySplitTest {
     List<Buffer> expected = new ArrayList<>();
     for (int price = 1; price <= 100; price++) {
       if (price == 10) {
-        splitPartition(0, 1, 2 * QUARTER);
+        splitPartition(0, 1, 2L << 62);
       } else if (price == 11) {
-        splitPartition(1, 2, 3 * QUARTER);
+        splitPartition(1, 2, 3L << 62);
       }
       Request command = new Request().setReferencePrice("IBM", price);
       expected.add(GatewayFixture.copyRecord(command));

@@ -12,8 +12,8 @@ class PartitionMapTest {
   /** Ascending by hash, the partitions are 0, 3, 1 and 2. */
   private static final PartitionMap SPLIT_MAP =
       PartitionMap.createUnsplit(1)
-          .withSplit(new Split(0, 1, 2 * QUARTER, 100))
-          .withSplit(new Split(1, 2, 3 * QUARTER, 200))
+          .withSplit(new Split(0, 1, 2L << 62, 100))
+          .withSplit(new Split(1, 2, 3L << 62, 200))
           .withSplit(new Split(0, 3, QUARTER, 150));
 
   @Test
@@ -36,7 +36,7 @@ class PartitionMapTest {
   @Test
   void splitMovesOnlyTheUpperRangeOfTheParent() {
     PartitionMap before = PartitionMap.createUnsplit(3);
-    PartitionMap after = before.withSplit(new Split(1, 3, 2 * QUARTER, 9));
+    PartitionMap after = before.withSplit(new Split(1, 3, 2L << 62, 9));
     for (long account = 1; account < 1000; account++) {
       int owner = before.getPartition(account);
       int expectedOwner = owner == 1 && HashRange.hashAccount(account) < 0 ? 3 : owner;
@@ -52,7 +52,7 @@ class PartitionMapTest {
   void boundaryHashBelongsToTheChild() {
     assertThat(SPLIT_MAP.getPartitionOfHash(QUARTER - 1)).isEqualTo(0);
     assertThat(SPLIT_MAP.getPartitionOfHash(QUARTER)).isEqualTo(3);
-    assertThat(SPLIT_MAP.getPartitionOfHash(2 * QUARTER)).isEqualTo(1);
+    assertThat(SPLIT_MAP.getPartitionOfHash(2L << 62)).isEqualTo(1);
     assertThat(SPLIT_MAP.getPartitionOfHash(-1)).isEqualTo(2);
   }
 

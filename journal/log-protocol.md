@@ -149,7 +149,7 @@ started and joined an active group. After a leader's failure, an ejected member 
    truncates only entries that the new log lacks.
 5. The leader stamps new entries once everything inherited is committed and delivered.
 
-**Boundary of P7.** A committed entry never changes, and only committed entries reach a stage. An
+**Boundary of P7.** A committed entry never changes, and only committed entries are [answered](speculation.md). An
 uncommitted entry keeps its index if it and all its predecessors have reached a member that takes
 part in the view change, on disk or in memory. From the first entry that none of them holds, the
 stamps are void and the gateways resend those requests. No hole is filled with an empty entry.

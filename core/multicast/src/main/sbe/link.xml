@@ -21,6 +21,9 @@
     <field name="stageDigest" id="4" type="int64"/>
     <field name="digest" id="5" type="int64"/>
     <field name="logDigest" id="6" type="int64" description="Of the log entry at batchIndex"/>
+    <field name="commitIndex" id="7" type="int64"
+        description="The last entry that was committed when the sequencer emitted this one; at most batchIndex"/>
+    <field name="commitDigest" id="8" type="int64" description="Of the log entry at commitIndex"/>
   </sbe:message>
 
   <!-- Follows each series of batches, and is the heartbeat. The sender has published through
@@ -51,5 +54,11 @@
   <!-- From a receiver whose source lags: send every batch without deferral for this long. -->
   <sbe:message name="Subscribe" id="35">
     <field name="durationNs" id="1" type="int32"/>
+  </sbe:message>
+
+  <!-- From a sequencer that has emitted entries before their commit, to a reply replica. -->
+  <sbe:message name="Commit" id="36">
+    <field name="commitIndex" id="1" type="int64"/>
+    <field name="commitDigest" id="2" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -30,5 +30,8 @@
     <field name="epochMicros" id="5" type="int64"/>
     <field name="superseded" id="6" type="int8"
         description="1 if later entries followed this one after a silence. staleToken is then logIndex, which the leader returns"/>
+    <field name="speculativeIndex" id="7" type="int64"
+        description="The newest received entry if it follows logIndex, and so may be uncommitted; otherwise 0"/>
+    <field name="speculativeDigest" id="8" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

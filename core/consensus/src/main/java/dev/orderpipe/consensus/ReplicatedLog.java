@@ -30,6 +30,20 @@ public interface ReplicatedLog extends Agent {
   /** Returns the index of the last entry in this member's log, committed or not. */
   long getLastIndex();
 
+  /** Makes a follower acknowledge entries on receipt, for the leader's {@link #readReplicated}. */
+  void acknowledgeReceipts();
+
+  /**
+   * Passes the entry at {@code index}, which follows {@link #getCommitIndex}, to {@code handler} if
+   * two members hold it, on disk or in memory. It will be committed unless both fail before that.
+   */
+  void readReplicated(long index, EntryHandler handler);
+
+  /**
+   * Returns whether this member's log has that entry, which must follow {@link #getCommitIndex}.
+   */
+  boolean containsEntry(long index, long digest);
+
   /**
    * Returns whether this member leads, and a disk write that is free to start has space for an
    * entry of the maximum size. The disk thereby clocks the batches: the caller accumulates requests

@@ -47,6 +47,10 @@ class WitnessCheckTest extends GroupScenario {
           TWO_CURRENT,                   match match match,   match match otherDigest, match match otherDigest, false
           TWO_CURRENT,                   match match match,   match match laterIndex,  match match laterIndex,  false
           TWO_CURRENT,                   match late silent,   match late silent,       match late silent,       true
+          TWO_CURRENT,                   match held silent,   silent silent silent,    silent silent silent,    true
+          TWO_CURRENT,                   match lost lost,     match lost lost,         match silent silent,     false
+          TWO_CURRENT,                   lost lost lost,      lost lost lost,          match match silent,      true
+          NONE,                          lost lost lost,      lost lost lost,          silent silent silent,    true
           TWO_CURRENT_WITH_EQUAL_CLOCKS, match late silent,   match late silent,       match late silent,       false
           TWO_CURRENT_WITH_EQUAL_CLOCKS, match late match,    match late silent,       match late silent,       true
           ANY_TWO,                       match stale silent,  silent silent silent,    silent silent silent,    true
@@ -90,6 +94,8 @@ class WitnessCheckTest extends GroupScenario {
         case "late" -> deliverResponse(replica, index, digest, 0, nowMicros - 3_000_000);
         case "otherDigest" -> deliverResponse(replica, index, digest + 1, 0, nowMicros);
         case "laterIndex" -> deliverResponse(replica, index + 1, digest, 0, nowMicros);
+        case "held" -> deliverSpeculativeResponse(replica, index, digest);
+        case "lost" -> deliverSpeculativeResponse(replica, index + 1, digest);
         default -> assertThat(responsesBySlot[slot]).isEqualTo("silent");
       }
     }
@@ -98,19 +104,36 @@ class WitnessCheckTest extends GroupScenario {
   /** The nonce is 0, as is that of a check that has sent no request. */
   private void deliverResponse(
       NodeId replica, long index, long digest, long staleToken, long epochMicros) {
-    int length = WitnessResponseEncoder.BLOCK_LENGTH;
-    Buffer buffer = new Buffer(length);
-    new WitnessResponseEncoder()
-        .wrap(buffer, 0)
-        .nonce(0)
+    deliverMessage(replica, encodeResponse(index, digest, epochMicros).staleToken(staleToken));
+  }
+
+  /** The replica knows that the entry before {@code index} is committed. */
+  private void deliverSpeculativeResponse(NodeId replica, long index, long digest) {
+    long nowMicros = context.environment().getClock().getEpochMicros();
+    deliverMessage(
+        replica,
+        encodeResponse(index - 1, group.history.getDigest(index - 1), nowMicros)
+            .speculativeIndex(index)
+            .speculativeDigest(digest));
+  }
+
+  private static WitnessResponseEncoder encodeResponse(long index, long digest, long epochMicros) {
+    return new WitnessResponseEncoder()
+        .wrap(new Buffer(WitnessResponseEncoder.BLOCK_LENGTH), 0)
         .logIndex(index)
         .logDigest(digest)
-        .staleToken(staleToken)
         .epochMicros(epochMicros);
+  }
+
+  private void deliverMessage(NodeId replica, WitnessResponseEncoder message) {
     check.onResponse(
         replica,
         new WitnessResponseDecoder()
-            .wrap(buffer, 0, length, WitnessResponseDecoder.SCHEMA_VERSION));
+            .wrap(
+                message.buffer(),
+                0,
+                message.encodedLength(),
+                WitnessResponseDecoder.SCHEMA_VERSION));
   }
 
   /** Takes small steps, because the protocol's clock does not count a pause of its process. */

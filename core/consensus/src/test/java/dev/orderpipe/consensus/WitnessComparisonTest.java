@@ -60,7 +60,7 @@ class WitnessComparisonTest extends GroupScenario {
   private boolean isContradiction(long digest) {
     NodeId replica = NodeId.of(Role.REPLY, 0);
     WitnessReports reports = new WitnessReports(context);
-    reports.recordReport(replica, new WitnessResponse(OLD_INDEX, digest, 1, 0));
+    reports.recordReport(replica, new WitnessResponse(OLD_INDEX, digest, 1, 0, 0, 0));
     reports.startReads();
     group.runForMillis(100);
     return reports.isContradictedBy(replica);

@@ -4,6 +4,7 @@ import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.multicast.codec.BatchDecoder;
+import dev.orderpipe.multicast.codec.CommitDecoder;
 import dev.orderpipe.multicast.codec.MarksDecoder;
 import dev.orderpipe.multicast.codec.RepairEndDecoder;
 import dev.orderpipe.protocol.Buffer;
@@ -26,6 +27,8 @@ public final class LinkReceiver implements Agent, MessageHandler {
   private static final long MARKS_REQUEST_INTERVAL_NS = 50_000_000;
 
   private final RepairEndDecoder repairEnd = new RepairEndDecoder();
+  private final CommitDecoder commit = new CommitDecoder();
+  private final CommitMatcher commits = new CommitMatcher();
   private final SenderRings rings = new SenderRings();
   private final Role senderRole;
 
@@ -60,6 +63,7 @@ public final class LinkReceiver implements Agent, MessageHandler {
    */
   public void reset(long epoch, long index, long digest) {
     merger.reset(epoch, index, digest);
+    commits.reset(index);
     repairRequester.cancel();
     sourceMonitor.resetSample();
     nextMarksRequestNs = 0;
@@ -89,11 +93,12 @@ public final class LinkReceiver implements Agent, MessageHandler {
   /** Releases the accepted batches through {@code index}. */
   public void consumeThrough(long index) {
     merger.consumeThrough(index);
+    commits.recordBatch(index, getConsumedOrigin());
   }
 
-  /** Returns the digest of the log entry from which the last consumed batch was computed. */
-  public long getConsumedLogDigest() {
-    return merger.getConsumedLogDigest();
+  /** Returns the origin of the last consumed batch, which is valid until the next is consumed. */
+  public BatchOrigin getConsumedOrigin() {
+    return merger.getConsumedOrigin();
   }
 
   public LogWitness getWitness() {
@@ -128,6 +133,11 @@ public final class LinkReceiver implements Agent, MessageHandler {
     return confirmation.getUpstreamEndorsedIndex();
   }
 
+  /** Returns the index through which the consumed batches are known to be committed. */
+  public long getCommittedIndex() {
+    return commits.getCommittedIndex();
+  }
+
   /** Returns whether two senders contradict the accepted batches. */
   public boolean isOutvoted() {
     return confirmation.isOutvoted();
@@ -160,7 +170,7 @@ public final class LinkReceiver implements Agent, MessageHandler {
     nextMarksRequestNs = nowNs + MARKS_REQUEST_INTERVAL_NS;
   }
 
-  /** Ignores everything but witness requests, and link messages from the sending group. */
+  /** Ignores everything but witness requests, commits, and link messages from the sending group. */
   @Override
   public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     NodeId node = sender.getNode();
@@ -168,6 +178,11 @@ public final class LinkReceiver implements Agent, MessageHandler {
         && type == MessageType.WITNESS_REQUEST
         && length >= WitnessRequestDecoder.BLOCK_LENGTH) {
       witness.answerRequest(node, buffer, offset);
+    }
+    if (type == MessageType.COMMIT && length >= CommitDecoder.BLOCK_LENGTH) {
+      commit.wrap(buffer, offset, CommitDecoder.BLOCK_LENGTH, CommitDecoder.SCHEMA_VERSION);
+      witness.recordCommit(commit.commitIndex(), commit.commitDigest());
+      commits.recordCommit(commit.commitIndex(), commit.commitDigest());
     }
     if (node == null || node.role() != senderRole) {
       return;

@@ -27,7 +27,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class LinkSender implements Agent, MessageHandler {
   public static final String RING_BYTES_METRIC = "link_ring_bytes";
 
-  private static final long MAX_DEFERRAL_NS = 2_000_000;
+  static final long MAX_DEFERRAL_NS = 2_000_000;
   private static final long LONG_MARKS_DEFERRAL_NS = 10_000_000;
   private static final long RING_RELEASE_DELAY_NS = 30_000_000_000L;
 
@@ -103,7 +103,7 @@ public final class LinkSender implements Agent, MessageHandler {
   /** Queues the batch that follows {@link #getHighestIndex}, and keeps it in the ring. */
   public void publish(
       long index,
-      long logDigest,
+      BatchOrigin origin,
       long inputDigest,
       long stageDigest,
       long digest,
@@ -117,14 +117,25 @@ public final class LinkSender implements Agent, MessageHandler {
         .wrap(message, 0)
         .epoch(epoch)
         .batchIndex(index)
-        .logDigest(logDigest)
         .inputDigest(inputDigest)
         .stageDigest(stageDigest)
         .digest(digest);
+    origin.encode(batch);
     message.putBytes(batch.limit(), payload, offset, length);
     ring.putEvictingOldest(index, message, 0, batch.limit() + length);
     highestIndex = index;
     highestDigest = digest;
+    hasChanged = true;
+  }
+
+  /** Withdraws the batches after {@code index}, and announces {@code digest} at {@code index}. */
+  public void truncateAfter(long index, long digest) {
+    Invariants.check(index <= highestIndex, "a truncation adds no batch", index, highestIndex);
+    ring.slideTo(Math.min(ring.getFirstIndex(), index + 1));
+    ring.removeAfter(index);
+    highestIndex = index;
+    highestDigest = digest;
+    Arrays.setAll(sentIndexes, slot -> Math.min(sentIndexes[slot], index));
     hasChanged = true;
   }
 

@@ -17,9 +17,13 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Tells the sequencers the newest log entry from which this replica has received a batch. It keeps
- * that across recoveries and epochs, because the entry is committed whatever becomes of the stage's
- * state.
+ * Tells the sequencers the newest log entry that this replica knows to be committed. It keeps that
+ * across recoveries and epochs, because it holds whatever becomes of the stage's state.
+ *
+ * <p>An order or risk replica can compute an entry that is answered before it learns of the commit.
+ * So it also names its newest <em>speculative</em> entry. A log may lack that, but this witness
+ * then does not confirm it. A reply replica needs none: it answers only what it knows to be
+ * committed.
  *
  * <p>After a start or a pause, the witness is <em>stale</em>: it may have forgotten later entries.
  * It then keeps naming the same entry, until a serving leader has found that entry in its log and
@@ -39,6 +43,7 @@ public final class LogWitness {
 
   private final Deque<LogEntry> supersededEntries = new ArrayDeque<>();
   private final ReceivedBatch batch = new ReceivedBatch();
+  private final BatchOrigin origin = new BatchOrigin();
   private final WitnessRequestDecoder request = new WitnessRequestDecoder();
   private final WitnessResponseEncoder response = new WitnessResponseEncoder();
   private final Environment environment;
@@ -48,6 +53,8 @@ public final class LogWitness {
   private long newestIndex;
   private long newestDigest;
   private long newestNs;
+  private long speculativeIndex;
+  private long speculativeDigest;
   private long staleIndex;
   private long staleDigest;
 
@@ -95,7 +102,16 @@ public final class LogWitness {
 
   void recordBatch(Buffer buffer, int offset, int length) {
     batch.wrap(buffer, offset, length);
-    if (batch.getIndex() <= newestIndex) {
+    batch.readOrigin(origin);
+    if (batch.getIndex() > speculativeIndex && transport.getNode().role() != Role.REPLY) {
+      speculativeIndex = batch.getIndex();
+      speculativeDigest = origin.getLogDigest();
+    }
+    recordCommit(origin.getCommitIndex(), origin.getCommitDigest());
+  }
+
+  void recordCommit(long index, long digest) {
+    if (index <= newestIndex) {
       return;
     }
     long nowNs = environment.getClock().getMonotonicNs();
@@ -105,7 +121,7 @@ public final class LogWitness {
       supersededEntries.addLast(new LogEntry(newestIndex, newestDigest));
     }
     newestNs = nowNs;
-    recordEntry(batch.getIndex(), batch.getLogDigest());
+    recordEntry(index, digest);
   }
 
   void answerRequest(NodeId sequencer, Buffer buffer, int offset) {
@@ -150,6 +166,8 @@ public final class LogWitness {
     claimResponse(outbox, nonce)
         .logIndex(getLogIndex())
         .logDigest(getLogDigest())
+        .speculativeIndex(speculativeIndex > newestIndex ? speculativeIndex : 0)
+        .speculativeDigest(speculativeDigest)
         .staleToken(staleToken)
         .superseded(Flags.encode(false));
   }
@@ -160,6 +178,8 @@ public final class LogWitness {
       claimResponse(transport.getGroupOutbox(Role.SEQUENCER), /* nonce= */ 0)
           .logIndex(entry.index())
           .logDigest(entry.digest())
+          .speculativeIndex(0)
+          .speculativeDigest(0)
           .staleToken(entry.index())
           .superseded(Flags.encode(true));
     }

@@ -26,9 +26,9 @@ public final class ReceivedBatch {
     return header.inputDigest();
   }
 
-  /** Returns the digest of the log entry from which this batch was computed. */
-  long getLogDigest() {
-    return header.logDigest();
+  /** Fills and returns {@code target}. */
+  BatchOrigin readOrigin(BatchOrigin target) {
+    return target.decode(header);
   }
 
   public long getStageDigest() {

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class StreamMerger {
   private final ReceivedBatch batch = new ReceivedBatch();
   private final MarksDecoder marks = new MarksDecoder();
+  private final BatchOrigin consumedOrigin = new BatchOrigin();
   private final BatchWindow window;
   private final DigestChain chain;
   private final SenderRings rings;
@@ -20,7 +21,6 @@ final class StreamMerger {
   private final AtomicLong windowOverflows;
   private boolean isPositioned;
   private long consumedBytes;
-  private long consumedLogDigest;
 
   /** After the window overflowed, repair pauses until the consumer has reached this index. */
   private long repairResumeIndex;
@@ -76,13 +76,13 @@ final class StreamMerger {
       consumedBytes += window.getLength(i);
     }
     if (readWindow(index, batch)) {
-      consumedLogDigest = batch.getLogDigest();
+      batch.readOrigin(consumedOrigin);
     }
     window.slideTo(index + 1);
   }
 
-  long getConsumedLogDigest() {
-    return consumedLogDigest;
+  BatchOrigin getConsumedOrigin() {
+    return consumedOrigin;
   }
 
   long getConsumedBytes() {

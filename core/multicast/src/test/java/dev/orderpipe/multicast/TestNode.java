@@ -124,6 +124,7 @@ final class TestNode implements Agent {
     long digest =
         BatchDigest.chain(outputDigests.getLast(), index, inputDigest, 0, payload, offset, length);
     outputDigests.add(digest);
-    sender.publish(index, 0, inputDigest, 0, digest, payload, offset, length);
+    sender.publish(
+        index, new BatchOrigin().set(0, index, 0), inputDigest, 0, digest, payload, offset, length);
   }
 }

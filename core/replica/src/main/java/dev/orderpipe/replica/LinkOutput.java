@@ -40,7 +40,7 @@ final class LinkOutput implements StageOutput {
   @Override
   public void onBatchApplied(BatchApplier applier) {
     long index = applier.getIndex();
-    long logDigest = input.getConsumedLogDigest();
+
     long inputDigest = applier.getInputDigest();
     long stageDigest = applier.getStageDigest();
     long digest = applier.getOutputDigest();
@@ -50,7 +50,8 @@ final class LinkOutput implements StageOutput {
     if (downstream == Role.RISK) {
       sender.growRing(ringSizer.recordBatch(payload, 0, length));
     }
-    sender.publish(index, logDigest, inputDigest, stageDigest, digest, payload, 0, length);
+    sender.publish(
+        index, input.getConsumedOrigin(), inputDigest, stageDigest, digest, payload, 0, length);
     if (view.isAvailable() && !catchUp.isCaughtUp()) {
       // Both peers are live and have sent this batch already.
       sender.withholdBatches();
@@ -72,7 +73,7 @@ final class LinkOutput implements StageOutput {
 
   @Override
   public int doWork(long nowNs) {
-    // The order stage's input is the committed log, which needs no confirmation.
+    // The order stage's input is the log, which its commit confirms.
     if (downstream == Role.REPLY) {
       sender.setUpstreamMarks(input);
     }

@@ -9,10 +9,10 @@ import dev.orderpipe.replica.stage.BatchApplier;
 import dev.orderpipe.replica.stage.Responder;
 
 /**
- * Releases the reply stage's output once, in both earlier stages, the replica in this slot or two
- * replicas have computed the batches that it consumed. Equal replies from two reply replicas thus
- * prove two distinct replicas of every stage, and the gateway, or a replica on its behalf, waits
- * for those.
+ * Releases the reply stage's output once its entries are committed and, in both earlier stages, the
+ * replica in this slot or two replicas have computed the batches that it consumed. Equal replies
+ * from two reply replicas thus prove two distinct replicas of every stage, and the gateway, or a
+ * replica on its behalf, waits for those.
  */
 final class ReplyOutput implements StageOutput {
   private final Responder responder;
@@ -21,7 +21,7 @@ final class ReplyOutput implements StageOutput {
   private final CatchUpDetector catchUp;
   private final ClusterView view;
   private final NodeId self;
-  private long appliedIndex;
+
   private long releasedIndex;
 
   /** {@code history} is at a stable checkpoint, which two replicas of every stage computed. */
@@ -39,14 +39,11 @@ final class ReplyOutput implements StageOutput {
     this.input = input;
     this.history = history;
     this.catchUp = catchUp;
-    appliedIndex = history.getLastIndex();
-    releaseThrough(appliedIndex);
+    releaseThrough(history.getLastIndex());
   }
 
   @Override
-  public void onBatchApplied(BatchApplier applier) {
-    appliedIndex = applier.getIndex();
-  }
+  public void onBatchApplied(BatchApplier applier) {}
 
   @Override
   public long getSentIndex() {
@@ -64,7 +61,8 @@ final class ReplyOutput implements StageOutput {
   public int doWork(long nowNs) {
     long endorsedIndex =
         Math.min(
-            appliedIndex, Math.min(input.getEndorsedIndex(), input.getUpstreamEndorsedIndex()));
+            input.getCommittedIndex(),
+            Math.min(input.getEndorsedIndex(), input.getUpstreamEndorsedIndex()));
     if (endorsedIndex <= releasedIndex || !history.contains(endorsedIndex)) {
       return responder.doWork(nowNs);
     }

@@ -3,6 +3,7 @@ package dev.orderpipe.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.io.Agent;
+import dev.orderpipe.multicast.BatchOrigin;
 import dev.orderpipe.multicast.LinkSender;
 import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.protocol.Buffer;
@@ -180,7 +181,7 @@ final class ScriptedSequencer implements Agent, MessageHandler {
       Entry entry = log.get((int) index - 1);
       sender.publish(
           index,
-          entry.digest(),
+          new BatchOrigin().set(entry.digest(), index, entry.digest()),
           0,
           0,
           entry.digest(),

@@ -17,6 +17,7 @@ import dev.orderpipe.io.DiskSpaceMonitor;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.io.Worker;
+import dev.orderpipe.multicast.CommitSender;
 import dev.orderpipe.multicast.LinkSender;
 import dev.orderpipe.multicast.RingSizer;
 import dev.orderpipe.protocol.Buffer;
@@ -115,7 +116,15 @@ public final class SequencerService implements NodeService, LogListener {
     batching =
         new BatchController(
             settings.roundIntervals(), settings.getWindowSize(), environment.getClock(), metrics);
-    emitter = new Emitter(link, log, monitor, settings.getWindowSize(), metrics);
+    emitter =
+        new Emitter(
+            link,
+            new CommitSender(transport),
+            settings.speculates(),
+            log,
+            monitor,
+            settings.getWindowSize(),
+            metrics);
     clients = new ClientEndpoint(self, log, committed, transport, environment);
     commits =
         new CommitHandler(

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param minFreeDiskBytes the free space below which gateways refuse orders and transfers
  * @param endOfDay when to close the trading day, or null to close it by command only
  * @param sharedClock whether all three sequencers run on one machine
+ * @param speculates whether the stages get entries during their write, which needs idle cores
  */
 public record SequencerSettings(
     PartitionSettings partition,
@@ -32,7 +33,8 @@ public record SequencerSettings(
     Duration checkpointInterval,
     long minFreeDiskBytes,
     @Nullable EndOfDaySchedule endOfDay,
-    boolean sharedClock) {
+    boolean sharedClock,
+    boolean speculates) {
   private static final Duration DEFAULT_CHECKPOINT_INTERVAL = Duration.ofSeconds(5);
   private static final WindowSize MAX_WINDOW = new WindowSize(2 << 20, 2048);
 
@@ -57,7 +59,8 @@ public record SequencerSettings(
       long checkpointIntervalRequests,
       long minFreeDiskBytes,
       @Nullable EndOfDaySchedule endOfDay,
-      boolean sharedClock) {
+      boolean sharedClock,
+      boolean speculates) {
     return new SequencerSettings(
         partition,
         maxPayloadBytes,
@@ -68,7 +71,8 @@ public record SequencerSettings(
         DEFAULT_CHECKPOINT_INTERVAL,
         minFreeDiskBytes,
         endOfDay,
-        sharedClock);
+        sharedClock,
+        speculates);
   }
 
   public SequencerSettings withCheckpointInterval(Duration interval) {
@@ -82,7 +86,8 @@ public record SequencerSettings(
         interval,
         minFreeDiskBytes,
         endOfDay,
-        sharedClock);
+        sharedClock,
+        speculates);
   }
 
   public SequencerSettings withMaxRingBytes(long ringBytes) {
@@ -96,7 +101,8 @@ public record SequencerSettings(
         checkpointInterval,
         minFreeDiskBytes,
         endOfDay,
-        sharedClock);
+        sharedClock,
+        speculates);
   }
 
   WindowSize getWindowSize() {

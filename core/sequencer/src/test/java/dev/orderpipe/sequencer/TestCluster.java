@@ -95,7 +95,8 @@ final class TestCluster {
             1_000_000,
             1 << 30,
             null,
-            /* sharedClock= */ false)
+            /* sharedClock= */ false,
+            /* speculates= */ false)
         .withCheckpointInterval(Duration.ofSeconds(10));
   }
 

@@ -63,7 +63,8 @@ public record NodeSettings(
             limits.checkpointIntervalRequests(),
             minFreeDiskBytes,
             cluster.endOfDay(),
-            cluster.isSingleMachine());
+            cluster.isSingleMachine(),
+            /* speculates= */ profile.batching().overlapsStages());
     return new NodeSettings(
         createLogSettings(cluster)
             .withDetection(

@@ -12,6 +12,7 @@ enum NamedScenario {
   FIX,
   BROKEN_CHAINS,
   LOSSY_HANDOVER,
+  LOST_SPECULATION,
   SLOW_MACHINE,
   SLOW_SPARE,
   SPLIT,
@@ -34,6 +35,9 @@ enum NamedScenario {
           new SplitScenario(
               /* hasFaults= */ random.nextInt(8) != 0, /* hasStandby= */ random.nextInt(3) == 0);
       case SLOW_SPARE -> new SlowSpareScenario();
+      case LOST_SPECULATION ->
+          new LostSpeculationScenario(
+              Draws.drawElement(random, List.of(LostSpeculationScenario.Kind.values())));
       case LOSSY_HANDOVER -> new LossyHandoverScenario();
       case BROKEN_CHAINS -> new BrokenChainsScenario();
     };

@@ -70,6 +70,9 @@ final class SeedRun {
     totals.put(
         "simulator_milliseconds_total", TimeUnit.NANOSECONDS.toMillis(simulation.getNowNs()));
     for (PartitionCheckers checkers : cluster.getCheckers()) {
+      if (checkers.getLostBatchCount() > 0) {
+        totals.merge("simulator_lost_batches_total", checkers.getLostBatchCount(), Long::sum);
+      }
       checkers
           .getRequestChecker()
           .getTradingChecker()

@@ -115,6 +115,9 @@ record SingleFaultScenario(Kind kind) implements Scenario {
     node.getProcess().resume();
     node.startIfDown();
     new ProgressChecker(cluster).awaitFullMembership();
+    if (cluster.getCheckers().getFirst().getLostBatchCount() > 0) {
+      throw new CheckFailure(SingleFaultScenario.class, "one fault lost a speculative entry");
+    }
   }
 
   private static void eraseNode(SimulatedNode node) {

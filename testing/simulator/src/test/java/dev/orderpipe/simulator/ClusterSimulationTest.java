@@ -98,6 +98,15 @@ class ClusterSimulationTest {
 
   @ParameterizedTest
   @EnumSource
+  void recoversFromTheLossOfSpeculativeEntries(LostSpeculationScenario.Kind kind)
+      throws IOException {
+    Map<String, Long> counts = new SeedRun(2).execute(new LostSpeculationScenario(kind));
+
+    assertThat(counts).containsKey("simulator_lost_batches_total");
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void avoidsASlowMachine(SlowMachineScenario.Kind kind) throws IOException {
     Map<String, Long> counts = new SeedRun(1).execute(new SlowMachineScenario(kind));
 

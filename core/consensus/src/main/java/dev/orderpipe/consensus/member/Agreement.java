@@ -111,6 +111,14 @@ final class Agreement implements MessageHandler, AutoCloseable {
     return workCount;
   }
 
+  void acknowledgeReceipts() {
+    publisher.acknowledgeReceipts();
+  }
+
+  long getReplicatedIndex() {
+    return commitTracker.getReplicatedIndex();
+  }
+
   @Override
   public void close() {
     replication.close();

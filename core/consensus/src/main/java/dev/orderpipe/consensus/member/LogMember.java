@@ -2,6 +2,7 @@ package dev.orderpipe.consensus.member;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.orderpipe.consensus.EntryHandler;
 import dev.orderpipe.consensus.LogListener;
 import dev.orderpipe.consensus.LogSettings;
 import dev.orderpipe.consensus.MemberState;
@@ -157,6 +158,23 @@ public final class LogMember
   @Override
   public long getLastIndex() {
     return context.getLog().getLastIndex();
+  }
+
+  @Override
+  public void acknowledgeReceipts() {
+    agreement.acknowledgeReceipts();
+  }
+
+  @Override
+  public void readReplicated(long index, EntryHandler handler) {
+    if (context.getLog().isCached(index) && index <= agreement.getReplicatedIndex()) {
+      Delivery.passEntry(context.getLog().getEntry(index), handler);
+    }
+  }
+
+  @Override
+  public boolean containsEntry(long index, long digest) {
+    return context.getLog().containsDigest(index, digest);
   }
 
   @Override

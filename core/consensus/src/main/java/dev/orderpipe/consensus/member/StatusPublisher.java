@@ -23,6 +23,7 @@ final class StatusPublisher {
   private final SlownessDetector slowness;
   private final MemberStatus self;
   private long publishedRevision = -1;
+  private boolean acknowledgesReceipts;
 
   StatusPublisher(MemberContext context, SlownessDetector slowness) {
     this.slowness = slowness;
@@ -30,6 +31,11 @@ final class StatusPublisher {
     store = context.store();
     self = context.members().getSelf();
     encoder.wrap(self.getBuffer(), 0);
+  }
+
+  /** Makes a follower send its status for new entries, without waiting for their write. */
+  void acknowledgeReceipts() {
+    acknowledgesReceipts = true;
   }
 
   /** Sends a status if one is due. {@code replaying}: the listener is far behind the log. */
@@ -60,8 +66,15 @@ final class StatusPublisher {
   private boolean hasStateChanged() {
     return (store.getLog().getDurableIndex() != self.getFields().durableIndex()
             && !isMarkRedundant())
+        || isReceiptDue()
         || store.getVotes().getVote().revision() != publishedRevision
         || context.view().getPhase() != self.getFields().phase();
+  }
+
+  private boolean isReceiptDue() {
+    return acknowledgesReceipts
+        && !context.view().isLeaderSlot()
+        && store.getLog().getLastIndex() != self.getLastIndex();
   }
 
   /** The last of the three marks commits nothing, so it waits for the next status. */

@@ -3,6 +3,7 @@ package dev.orderpipe.consensus.recovery;
 import dev.orderpipe.consensus.codec.Phase;
 import dev.orderpipe.consensus.state.MemberContext;
 import dev.orderpipe.consensus.state.ViewState;
+import dev.orderpipe.consensus.store.LocalLog;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.witness.WitnessResponseDecoder;
 import java.util.Arrays;
@@ -12,9 +13,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compares this member's log with the entries that the stage replicas have received, all of which
- * were committed. A disk that is reverted together with its proof, as by the snapshot of a virtual
- * machine, passes every local check, and only these witnesses reveal it.
+ * Compares this member's log with the entries that the stage replicas know to be committed. A disk
+ * that is reverted together with its proof, as by the snapshot of a virtual machine, passes every
+ * local check, and only these witnesses reveal it.
  */
 public final class WitnessCheck {
   private static final Logger LOG = LoggerFactory.getLogger(WitnessCheck.class);
@@ -123,11 +124,22 @@ public final class WitnessCheck {
   private boolean isConfirmed(WitnessRequirement requirement) {
     for (NodeId replica : REPLICAS) {
       NodeId peer = NodeId.of(replica.role(), (replica.slot() + 1) % NodeId.GROUP_SIZE);
-      if (requirement.isMetBy(responses[replica.index()], responses[peer.index()])) {
+      if (requirement.isMetBy(getConfirmation(replica), getConfirmation(peer))) {
         return true;
       }
     }
     return false;
+  }
+
+  /** A speculative entry that the log lacks was either lost, or answered and then reverted. */
+  private @Nullable WitnessResponse getConfirmation(NodeId replica) {
+    WitnessResponse response = responses[replica.index()];
+    LocalLog log = context.getLog();
+    boolean lacksSpeculativeEntry =
+        response != null
+            && response.speculativeIndex() >= log.getFirstCachedIndex()
+            && !log.containsDigest(response.speculativeIndex(), response.speculativeDigest());
+    return lacksSpeculativeEntry ? response.asStale() : response;
   }
 
   /** A follower's log may be behind the newest reports, but a new leader's must not be. */

@@ -40,6 +40,29 @@ public final class CommitTracker {
     commitGauge.setRelease(log.getCommitIndex());
   }
 
+  /**
+   * Returns the index through which two members hold the local log in the current view, on disk or
+   * in memory. A view change keeps those entries unless both members fail.
+   */
+  public long getReplicatedIndex() {
+    if (view.getPhase() != Phase.ACTIVE) {
+      return log.getCommitIndex();
+    }
+    if (!view.isLeaderSlot()) {
+      return matcher.getMatchedIndex();
+    }
+    long receivedIndex =
+        Math.max(
+            getReceivedIndex(members.getFirstPeer()), getReceivedIndex(members.getSecondPeer()));
+    return Math.max(receivedIndex, log.getCommitIndex());
+  }
+
+  private long getReceivedIndex(MemberStatus follower) {
+    return follower.isActiveIn(view.getNumber())
+        ? Math.min(follower.getLastIndex(), log.getLastIndex())
+        : 0;
+  }
+
   private long getMark(int slot) {
     MemberStatus member = members.getStatus(slot);
     if (!member.isActiveIn(view.getNumber())) {

@@ -30,7 +30,7 @@ public final class Delivery implements AutoCloseable {
     reader = new CommittedReader(context, "log-delivery");
   }
 
-  static void passEntry(Entry entry, EntryHandler handler) {
+  public static void passEntry(Entry entry, EntryHandler handler) {
     handler.onEntry(
         entry.getIndex(),
         entry.getView(),

@@ -37,6 +37,9 @@ final class DigestRow {
    * majority's output: otherwise two consumers of a wrong copy would outvote the correct replica.
    */
   void compareSamples(DigestTable.VerdictHandler handler) {
+    if (hasDifferentLogEntries()) {
+      return;
+    }
     NodeId upstream = null;
     for (int i = 0; i < Role.STAGES.size(); i++) {
       Role stage = Role.STAGES.get(i);
@@ -53,6 +56,20 @@ final class DigestRow {
       }
       upstream = reference;
     }
+  }
+
+  /** A sample of a lost speculative entry is no wrong output. The link outvotes that replica. */
+  private boolean hasDifferentLogEntries() {
+    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
+      int first = NodeId.of(Role.ORDER, slot).index();
+      int second = NodeId.of(Role.ORDER, slot).getPeer(0).index();
+      if (stateNonces[first] != ABSENT
+          && stateNonces[second] != ABSENT
+          && inputDigests[first] != inputDigests[second]) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private @Nullable DigestVerdict getVerdict(
@@ -81,7 +98,7 @@ final class DigestRow {
     return null;
   }
 
-  /** {@code upstream} is null for the order stage, whose input is the committed log. */
+  /** {@code upstream} is null for the order stage, whose input is the log. */
   private boolean canVote(NodeId node, @Nullable NodeId upstream) {
     return stateNonces[node.index()] != ABSENT
         && (upstream == null || inputDigests[node.index()] == outputDigests[upstream.index()]);

@@ -5,6 +5,8 @@ import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.control.health.StageProgress;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Metrics;
+import dev.orderpipe.multicast.BatchOrigin;
+import dev.orderpipe.multicast.CommitSender;
 import dev.orderpipe.multicast.LinkSender;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Role;
@@ -12,9 +14,9 @@ import dev.orderpipe.sequencer.stream.EntryQueue.Entry;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Passes committed entries to the link to the order stage. Normally it emits each one as it
- * commits. After a rewind it is behind, and replays the log at the speed of the slowest stage's
- * majority.
+ * Passes entries to the link to the order stage. Normally it emits each one as it commits, or its
+ * {@link Speculator} does so earlier. After a rewind it is behind, and replays the log at the speed
+ * of the slowest stage's majority.
  */
 public final class Emitter implements EntryHandler, Agent {
   /** No disk write paces a replay, so it has a smaller window, which fits the socket buffers. */
@@ -22,7 +24,11 @@ public final class Emitter implements EntryHandler, Agent {
 
   private static final int MAX_ENTRIES_PER_CYCLE = 64;
 
+  private final BatchOrigin origin = new BatchOrigin();
   private final LinkSender link;
+  private final CommitSender commitSender;
+  private final Speculator speculator;
+  private final boolean speculates;
   private final StageProgress progress;
   private final ReplaySource source;
   private final FlowWindow replayWindow;
@@ -35,11 +41,19 @@ public final class Emitter implements EntryHandler, Agent {
 
   public Emitter(
       LinkSender link,
+      CommitSender commitSender,
+      boolean speculates,
       ReplicatedLog log,
       StageProgress progress,
       WindowSize window,
       Metrics metrics) {
     this.link = link;
+    this.commitSender = commitSender;
+    this.speculates = speculates;
+    speculator = new Speculator(link, log, metrics);
+    if (speculates) {
+      log.acknowledgeReceipts();
+    }
     this.progress = progress;
     source = new ReplaySource(log, window.bytes());
     replayWindow = new FlowWindow(window.divideBy(REPLAY_WINDOW_DIVISOR));
@@ -52,6 +66,7 @@ public final class Emitter implements EntryHandler, Agent {
   public void restartAfter(int epoch, long index, long digest) {
     this.epoch = epoch;
     link.reset(epoch, index, digest);
+    speculator.reset(index, digest);
     source.clear();
   }
 
@@ -73,7 +88,10 @@ public final class Emitter implements EntryHandler, Agent {
   @Override
   public void onEntry(long index, long view, long digest, Buffer payload, int offset, int length) {
     commitIndex = index;
-    if (index == getNextIndex()) {
+    if (speculator.recordCommit(index, digest)) {
+      replayWindow.recordBatch(index, length);
+      commitSender.recordCommit(index, digest);
+    } else if (index == getNextIndex()) {
       emitEntry(index, view, digest, payload, offset, length);
     } else if (enabled) {
       source.addRecentEntry(index, view, digest, payload, offset, length);
@@ -90,16 +108,24 @@ public final class Emitter implements EntryHandler, Agent {
 
   @Override
   public int doWork(long nowNs) {
+    speculator.withdrawLostEntries();
     if (!enabled) {
       return 0;
     }
-    int entryCount = isReplaying() ? replayEntries(nowNs) : 0;
-    return entryCount + link.doWork(nowNs);
+    int workCount = commitSender.doWork(nowNs);
+    if (isReplaying()) {
+      workCount += replayEntries(nowNs);
+    } else if (speculates && isProgressKnown()) {
+      workCount += speculator.emitReplicatedEntries();
+    }
+    return workCount + link.doWork(nowNs);
   }
 
   @Override
   public long getNextDeadlineNs() {
-    return enabled ? link.getNextDeadlineNs() : Long.MAX_VALUE;
+    return enabled
+        ? Math.min(link.getNextDeadlineNs(), commitSender.getNextDeadlineNs())
+        : Long.MAX_VALUE;
   }
 
   private int replayEntries(long nowNs) {
@@ -153,16 +179,20 @@ public final class Emitter implements EntryHandler, Agent {
   private void emitEntry(
       long index, long view, long digest, Buffer payload, int offset, int length) {
     replayWindow.recordBatch(index, length);
-    // Without reports this member may be far behind. Replicas that need the entry send a NAK.
-    boolean progressKnown = progress.getMajorityIndex(Role.ORDER) != StageProgress.UNKNOWN_INDEX;
-    link.publish(index, digest, 0, view, digest, payload, offset, length);
-    if (!enabled || !progressKnown || isApplied(index)) {
+    link.publish(
+        index, origin.set(digest, index, digest), 0, view, digest, payload, offset, length);
+    if (!enabled || !isProgressKnown() || isApplied(index)) {
       link.withholdBatches();
     }
     if (!enabled) {
       // Entries that two order replicas have long applied would only cost page faults.
       link.discardBefore(Math.min(index, progress.getMajorityIndex(Role.ORDER)) - maxBatchesBehind);
     }
+  }
+
+  /** Without reports this member may be far behind. Replicas that need an entry send a NAK. */
+  private boolean isProgressKnown() {
+    return progress.getMajorityIndex(Role.ORDER) != StageProgress.UNKNOWN_INDEX;
   }
 
   private boolean isApplied(long index) {

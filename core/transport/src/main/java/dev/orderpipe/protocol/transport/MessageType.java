@@ -35,6 +35,7 @@ public enum MessageType {
   REPAIR_END(33, Origin.NODE),
   MARKS_REQUEST(34, Origin.REPLICA),
   SUBSCRIBE(35, Origin.REPLICA),
+  COMMIT(36, Origin.SEQUENCER),
 
   LOG_STATUS(40, Origin.LOG_MEMBER),
   LOG_REPLICATE(41, Origin.LOG_MEMBER),

@@ -8,14 +8,19 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.SlotReplacedDecoder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.agrona.collections.LongArrayList;
 
 /**
  * Checks that a partition has one committed log: no view change, power loss or damaged disk ever
- * changes or drops an entry that any sequencer has delivered, and stages see no other entries.
+ * changes or drops an entry that any sequencer has delivered.
  */
 public final class LogChecker {
   /** By index; the entry at 0 is the initial digest. */
@@ -26,6 +31,7 @@ public final class LogChecker {
   private final int[] generations = new int[NodeId.COUNT];
   private final RequestChecker requests;
   private final SplitHistory history;
+  private final Map<Long, List<Runnable>> commitActionsByIndex = new HashMap<>();
   private int replacementCount;
   private long lastSequence;
 
@@ -101,11 +107,20 @@ public final class LogChecker {
     return generations[node.index()];
   }
 
+  /** Runs {@code action} as soon as any entry is committed at {@code index}. */
+  void runAfterCommit(long index, Runnable action) {
+    if (index < digests.size()) {
+      action.run();
+    } else {
+      commitActionsByIndex.computeIfAbsent(index, _ -> new ArrayList<>()).add(action);
+    }
+  }
+
   long getDigest(long index) {
     return digests.getLong((int) index);
   }
 
-  void checkCommitted(NodeId node, long index, long digest) {
+  private void checkCommitted(NodeId node, long index, long digest) {
     if (index >= digests.size()) {
       throw createFailure(node + " applied entry " + index + ", which is not committed");
     }
@@ -114,7 +129,7 @@ public final class LogChecker {
     }
   }
 
-  private void appendEntry(long digest, Buffer payload, int offset, int length) {
+  void appendEntry(long digest, Buffer payload, int offset, int length) {
     BatchReader batch = reader.wrap(payload, offset, length);
     long firstSequence = batch.getFirstSequence();
     digests.addLong(digest);
@@ -141,6 +156,9 @@ public final class LogChecker {
       history.addEvent(
           firstSequence, child -> child.getLogChecker().appendEntry(digest, copy, 0, length));
     }
+    Objects.requireNonNullElse(
+            commitActionsByIndex.remove(digests.size() - 1L), List.<Runnable>of())
+        .forEach(Runnable::run);
   }
 
   private static CheckFailure createFailure(String detail) {

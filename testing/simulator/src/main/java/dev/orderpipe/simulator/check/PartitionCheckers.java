@@ -11,6 +11,7 @@ import dev.orderpipe.replica.stage.StateMachine;
 import dev.orderpipe.stages.risk.RiskStateMachine;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -26,8 +27,28 @@ public final class PartitionCheckers {
   private final Set<Long> corruptedSequences = new HashSet<>();
   private final Set<Long> taintedBatchDigests = new HashSet<>();
 
+  private final Map<Long, Long> logDigestsByOutputDigest = new HashMap<>();
+
   /** By role: the start of the last output batch in {@code history}. */
   private final long[] recordedSequences = new long[Role.ALL.size()];
+
+  private long lostBatchCount;
+
+  /** Returns how often a replica has applied a batch of an entry that was then not committed. */
+  public long getLostBatchCount() {
+    return lostBatchCount;
+  }
+
+  void recordLostBatch() {
+    lostBatchCount++;
+  }
+
+  /** Returns the digest of the log entry behind a batch's input, and passes it to the output. */
+  long traceLogDigest(long inputDigest, long outputDigest) {
+    long logDigest = logDigestsByOutputDigest.getOrDefault(inputDigest, inputDigest);
+    logDigestsByOutputDigest.put(outputDigest, logDigest);
+    return logDigest;
+  }
 
   /**
    * Returns the hooks of a node that gets no wrong decisions; see {@link LogChecker#observeMember}.

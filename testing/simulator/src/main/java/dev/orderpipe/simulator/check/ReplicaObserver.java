@@ -1,16 +1,19 @@
 package dev.orderpipe.simulator.check;
 
+import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.replica.stage.ApplyObserver;
 import dev.orderpipe.replica.stage.StreamPosition;
+import java.util.Arrays;
 import org.agrona.collections.LongArrayList;
 
 /**
- * Passes what one replica applies to the checkers. A state that depends on an injected wrong
- * decision is tainted: it is expected to differ, confirms nothing, and must never be loaded again.
+ * Passes what one replica applies to the checkers, once its entry is committed. A state that
+ * depends on an injected wrong decision or a lost entry is tainted: it is expected to differ,
+ * confirms nothing, and must never be loaded again.
  */
 public final class ReplicaObserver implements ApplyObserver {
   private static final long UNTAINTED = Long.MAX_VALUE;
@@ -20,6 +23,9 @@ public final class ReplicaObserver implements ApplyObserver {
   private final PartitionCheckers checkers;
   private Runnable invariantCheck = () -> {};
   private long sequence;
+  private long batchIndex;
+  private long logDigest;
+  private int loadCount;
   private boolean wrongDecisionArmed;
   private long lastUntaintedSequence = UNTAINTED;
 
@@ -54,6 +60,7 @@ public final class ReplicaObserver implements ApplyObserver {
   @Override
   public void onStateLoaded(StreamPosition position) {
     lastUntaintedSequence = UNTAINTED;
+    loadCount++;
     sequence = position.sequence();
     batchDigests.clear();
     checkDigest(sequence, position.stageDigest());
@@ -67,9 +74,6 @@ public final class ReplicaObserver implements ApplyObserver {
 
   @Override
   public void onBatchApplied(long index, long inputDigest, long outputDigest) {
-    if (replica.role() == Role.ORDER) {
-      checkers.getLogChecker().checkCommitted(replica, index, inputDigest);
-    }
     long firstSequence = sequence - batchDigests.size() + 1;
     if (checkers.isTainted(inputDigest)) {
       taintAfter(firstSequence - 1);
@@ -77,20 +81,46 @@ public final class ReplicaObserver implements ApplyObserver {
     if (isTainted()) {
       checkers.markTainted(outputDigest);
     }
-    for (int i = 0; firstSequence + i <= Math.min(sequence, lastUntaintedSequence); i++) {
-      checkDigest(firstSequence + i, batchDigests.getLong(i));
-    }
+    long untaintedCount = Math.min(sequence, lastUntaintedSequence) - firstSequence + 1;
+    long[] digests = Arrays.copyOf(batchDigests.toLongArray(), (int) Math.max(0, untaintedCount));
     batchDigests.clear();
+    batchIndex = index;
+    logDigest = checkers.traceLogDigest(inputDigest, outputDigest);
+    int applyingLoadCount = loadCount;
+    checkAfterCommit(
+        () -> {
+          for (int i = 0; i < digests.length; i++) {
+            checkDigest(firstSequence + i, digests[i]);
+          }
+        },
+        () -> {
+          checkers.recordLostBatch();
+          if (loadCount == applyingLoadCount) {
+            taintAfter(firstSequence - 1);
+          }
+        });
   }
 
   @Override
   public void onOutputWritten(BatchWriter output) {
-    if (replica.role() == Role.RISK && !isTainted()) {
+    if (replica.role() == Role.ORDER || isTainted()) {
+      return;
+    }
+    Buffer copy = new Buffer(Arrays.copyOf(output.getBuffer().byteArray(), output.getLength()));
+    if (replica.role() == Role.RISK) {
       invariantCheck.run();
     }
-    if (replica.role() != Role.ORDER && !isTainted()) {
-      checkers.addOutput(replica.role(), output.getBuffer(), output.getLength());
-    }
+    checkAfterCommit(() -> checkers.addOutput(replica.role(), copy, copy.capacity()), () -> {});
+  }
+
+  /**
+   * Runs {@code check} if the last batch's entry is committed, and {@code onLoss} if another is.
+   */
+  private void checkAfterCommit(Runnable check, Runnable onLoss) {
+    LogChecker log = checkers.getLogChecker();
+    long index = batchIndex;
+    long digest = logDigest;
+    log.runAfterCommit(index, () -> (log.getDigest(index) == digest ? check : onLoss).run());
   }
 
   private void taintAfter(long recordSequence) {

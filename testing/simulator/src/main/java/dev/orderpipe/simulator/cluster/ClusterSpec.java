@@ -240,7 +240,8 @@ public record ClusterSpec(
             Duration.ofMillis(Draws.drawLogUniform(random, 200, 10_000)),
             sequencer.minFreeDiskBytes(),
             sequencer.endOfDay(),
-            sequencer.sharedClock()),
+            sequencer.sharedClock(),
+            sequencer.speculates()),
         new ReplicaSettings(
             link,
             transfer,

@@ -21,6 +21,7 @@ class ReplicaObserverTest {
 
   @Test
   void rejectsDifferentDigestsAtOneSequence() {
+    commitFirstEntry(CORRECT_DIGEST);
     applyFirstBatch(createObserver(Role.RISK, 0), CORRECT_DIGEST, CORRECT_DIGEST);
     assertThatThrownBy(
             () -> applyFirstBatch(createObserver(Role.RISK, 1), CORRECT_DIGEST, WRONG_DIGEST))
@@ -28,10 +29,23 @@ class ReplicaObserverTest {
   }
 
   @Test
-  void rejectsAnUncommittedEntry() {
-    assertThatThrownBy(
-            () -> applyFirstBatch(createObserver(Role.ORDER, 0), CORRECT_DIGEST, CORRECT_DIGEST))
-        .hasMessageStartingWith("LogChecker: order-1");
+  void rejectsAnAnswerUntilItsEntryIsCommitted() {
+    applyFirstBatchOnTwoSlots();
+    assertThatThrownBy(() -> checkers.getConfirmationChecker().checkAnswer(1))
+        .isInstanceOf(CheckFailure.class);
+
+    commitFirstEntry(CORRECT_DIGEST);
+    assertThatNoException().isThrownBy(() -> checkers.getConfirmationChecker().checkAnswer(1));
+  }
+
+  @Test
+  void rejectsAnAnswerFromALostEntry() {
+    applyFirstBatchOnTwoSlots();
+    commitFirstEntry(WRONG_DIGEST);
+
+    assertThat(checkers.getLostBatchCount()).isEqualTo(6);
+    assertThatThrownBy(() -> checkers.getConfirmationChecker().checkAnswer(1))
+        .isInstanceOf(CheckFailure.class);
   }
 
   @Test
@@ -47,6 +61,7 @@ class ReplicaObserverTest {
 
   @Test
   void injectedFaultTaintsDownstreamAndMustNotBeLoaded() {
+    commitFirstEntry(CORRECT_DIGEST);
     applyFirstBatch(createObserver(Role.REPLY, 0), CORRECT_DIGEST, CORRECT_DIGEST);
     ReplicaObserver risk = createObserver(Role.RISK, 0);
     ReplicaObserver reply = createObserver(Role.REPLY, 1);
@@ -59,6 +74,19 @@ class ReplicaObserverTest {
     assertThat(reply.isTainted()).isTrue();
     StreamPosition tainted = new StreamPosition(1, 1, WRONG_DIGEST, WRONG_DIGEST, WRONG_DIGEST);
     assertThatThrownBy(() -> reply.onStateLoaded(tainted)).isInstanceOf(CheckFailure.class);
+  }
+
+  private void commitFirstEntry(long digest) {
+    BatchWriter batch = new BatchWriter(Limits.MIN_DATAGRAM_BYTES);
+    batch.beginBatch(1, 0);
+    checkers.getLogChecker().appendEntry(digest, batch.getBuffer(), 0, batch.getLength());
+  }
+
+  private void applyFirstBatchOnTwoSlots() {
+    for (Role stage : Role.STAGES) {
+      applyFirstBatch(createObserver(stage, 0), CORRECT_DIGEST, CORRECT_DIGEST);
+      applyFirstBatch(createObserver(stage, 1), CORRECT_DIGEST, CORRECT_DIGEST);
+    }
   }
 
   private ReplicaObserver createObserver(Role stage, int slot) {

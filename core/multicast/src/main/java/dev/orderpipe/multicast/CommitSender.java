@@ -1,0 +1,68 @@
+package dev.orderpipe.multicast;
+
+import dev.orderpipe.io.Agent;
+import dev.orderpipe.multicast.codec.CommitEncoder;
+import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.transport.MessageType;
+import dev.orderpipe.protocol.transport.Outbox;
+import dev.orderpipe.protocol.transport.Transport;
+import java.util.Arrays;
+
+/**
+ * Tells the reply replicas that entries which a sequencer emitted speculatively are committed. The
+ * replica whose source this sequencer is gets each commit at once, and the others deferred.
+ * Heartbeats repeat the last one.
+ */
+public final class CommitSender implements Agent {
+  private final CommitEncoder encoder = new CommitEncoder();
+  private final CopySchedule[] schedules = new CopySchedule[NodeId.GROUP_SIZE];
+  private final Transport transport;
+  private long commitIndex;
+  private long commitDigest;
+  private boolean hasChanged;
+
+  public CommitSender(Transport transport) {
+    this.transport = transport;
+    Arrays.setAll(schedules, _ -> new CopySchedule());
+  }
+
+  public void recordCommit(long index, long digest) {
+    commitIndex = index;
+    commitDigest = digest;
+    hasChanged = true;
+  }
+
+  @Override
+  public int doWork(long nowNs) {
+    int sendCount = 0;
+    for (int slot = 0; commitIndex > 0 && slot < NodeId.GROUP_SIZE; slot++) {
+      NodeId receiver = NodeId.of(Role.REPLY, slot);
+      if (hasChanged) {
+        boolean isSource =
+            CopyMode.select(transport, transport.getNode(), receiver) == CopyMode.IMMEDIATE;
+        schedules[slot].recordChange(isSource ? 0 : LinkSender.MAX_DEFERRAL_NS, nowNs);
+      }
+      if (nowNs >= schedules[slot].getDeadlineNs()) {
+        Outbox outbox = transport.getOutbox(receiver);
+        encoder
+            .wrap(outbox.getBuffer(), outbox.claim(MessageType.COMMIT, CommitEncoder.BLOCK_LENGTH))
+            .commitIndex(commitIndex)
+            .commitDigest(commitDigest);
+        schedules[slot].recordSend(nowNs);
+        sendCount++;
+      }
+    }
+    hasChanged = false;
+    return sendCount;
+  }
+
+  @Override
+  public long getNextDeadlineNs() {
+    long deadlineNs = Long.MAX_VALUE;
+    for (int slot = 0; commitIndex > 0 && slot < NodeId.GROUP_SIZE; slot++) {
+      deadlineNs = Math.min(deadlineNs, schedules[slot].getDeadlineNs());
+    }
+    return deadlineNs;
+  }
+}

@@ -1,0 +1,41 @@
+# Running the stages during the log write
+
+## Problem
+
+A request waited for the log write, about 0.45 ms with its two hops, and then for the stages, 0.28 ms on 3 x 8 cores and 0.44 ms on 3 x 4. In a burst the stages
+take over 1 ms. Earlier estimates rejected an overlap, because a replica that has applied a truncated entry must reload a checkpoint, and a failover must take under 1 s.
+
+## Design
+
+The cost of a rollback matters only if a single fault can cause one. A view change already takes the voters' logs from memory. So an entry that **two sequencers hold in
+memory** survives every single fault, exactly as in Viewstamped Replication without disks. The write only protects it from the failure of both.
+
+| Part | Change |
+|---|---|
+| `Speculator` | A follower emits an entry on receipt, and the leader when a follower has acknowledged that. Entries that can hold a control record wait for the commit, so no checkpoint or epoch is speculative |
+| `CommitSender`, `CommitMatcher` | A sequencer sends each commit's index and digest to a reply replica, which releases a batch only if it was computed from that log. Every batch also names the last commit before it |
+| `LogWitness` | It stores and contradicts by committed entries only. An order or risk replica confirms a log only if that also has its newest speculative entry |
+| A lost entry | The sequencer that still runs withdraws it. Two senders then outvote the replica, as after a wrong computation. No new recovery path exists |
+
+The price is seven more datagrams per round, so machines with more than two nodes per core do not speculate. And when two sequencers fail within one write, the outage
+includes a reload of the stages.
+
+## Options
+
+One checked run per column at 400,000/s on an EPYC VM, with the options rotated every 2 s. A cell is the median second's p50 / p99 in ms, of three or four seconds.
+
+| Variant | 3 x 8; CPU wait on the host 3.8 s | 3 x 4; 27.6 s |
+|---|---|---|
+| No speculation | 1.13 / 2.02 | 2.11 / 5.5 |
+| **Speculation** | 0.92 / 1.56 | 1.46 / 4.0 |
+| Without the followers' acknowledgement, so the leader's chain starts late | 0.96 / 1.82 | 1.58 / 4.4 |
+| Rounds 120 us apart instead of 200 | 1.02 / 2.03 | 1.52 / 4.7 |
+| That, and 16 datagrams per round trip from each gateway instead of 8 | 1.13 / 2.41 | 1.73 / 5.0 |
+| One write in flight, and rounds 300 us apart | 1.00 / 2.72 | 1.36 / 4.5 |
+
+Not built: the leader emits when it stamps. Its isolation, a single fault, would then lose entries that every order replica can have fetched from it.
+
+## Checks
+
+The simulator now checks a replica's batch when an entry is committed at its index, and counts it as lost if that is another one. So an answer before the commit fails,
+and so does any lost batch in a scenario with a single fault. `LostSpeculationScenario` forces losses by two or three failures.

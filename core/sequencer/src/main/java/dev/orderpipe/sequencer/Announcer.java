@@ -56,6 +56,12 @@ final class Announcer {
     return committed.acceptsSessions();
   }
 
+  /** Returns whether a learner's log waits for the reports on its newest checkpoint. */
+  boolean awaitsCopiedCheckpoint() {
+    return !committed.getSites().isDeciding()
+        && committed.getCheckpointIndex() != committed.getStableCheckpoint().index();
+  }
+
   boolean isAuditRecordAtLimit() {
     return auditRecord.isAtLimit();
   }

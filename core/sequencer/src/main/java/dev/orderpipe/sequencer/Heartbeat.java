@@ -88,7 +88,8 @@ final class Heartbeat {
       nextClusterStateNs = nowNs + (available ? IDLE_CLUSTER_STATE_INTERVAL_NS : IDLE_INTERVAL_NS);
     }
     lastTickNs = nowNs;
-    nextTickNs = nowNs + (available ? clock.getAlignedDelayNs(IDLE_INTERVAL_NS) : BUSY_INTERVAL_NS);
+    boolean isIdle = available && !announcer.awaitsCopiedCheckpoint();
+    nextTickNs = nowNs + (isIdle ? clock.getAlignedDelayNs(IDLE_INTERVAL_NS) : BUSY_INTERVAL_NS);
   }
 
   private void updateAvailability(boolean nowAvailable) {

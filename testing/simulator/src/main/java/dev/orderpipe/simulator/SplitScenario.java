@@ -49,7 +49,9 @@ final class SplitScenario implements Scenario {
     hasBroker = hasFaults && random.nextInt(3) == 0;
     ClusterConfig config =
         ClusterSpec.createDefault(hasStandby ? 1 : random.nextInt(1, 3), NodeId.GROUP_SIZE)
-            .config();
+            .withSpares(/* spareCount= */ 1, /* refillDelay= */ Duration.ofHours(1))
+            .config()
+            .withEndOfDay(DateChangeScenario.SCHEDULE);
     List<NodeSettings> settings =
         IntStream.range(0, config.getPartitionCount())
             .mapToObj(partition -> createSettings(config, partition))
@@ -111,6 +113,9 @@ final class SplitScenario implements Scenario {
     }
     int expectedCount = cluster.getConfig().getPartitionCount();
     for (int count = random.nextInt(1, 3); count > 0; count--) {
+      if (hasFaults && random.nextInt(3) == 0) {
+        simulation.stepWallClocks(Duration.ofDays(1)); // The date changes a few seconds later.
+      }
       sites.runFor(Duration.ofMillis(random.nextInt(1500)));
       if (hasFaults && random.nextBoolean()) {
         cluster.getProber().expireOrders(random.nextInt(expectedCount));

@@ -54,8 +54,7 @@ public record ChildSite(long siteId, List<InetAddress> hosts, int basePort) {
     Buffer host = new Buffer(Addresses.LENGTH);
     for (int count = Objects.checkIndex(input.get(), MAX_SITE_COUNT + 1); count > 0; count--) {
       long siteId = input.getLong();
-      int basePort =
-          Objects.checkIndex(input.getChar() - 1, Character.MAX_VALUE - NodeId.COUNT + 1) + 1;
+      int basePort = input.getChar();
       List<InetAddress> hosts = new ArrayList<>();
       while (hosts.size() < NodeId.GROUP_SIZE) {
         input.get(host.byteArray());

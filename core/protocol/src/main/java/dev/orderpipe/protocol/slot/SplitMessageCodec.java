@@ -65,8 +65,16 @@ final class SplitMessageCodec {
     }
   }
 
-  /** Returns null if {@code type} is not that of a split message. */
+  /** Returns null if {@code type} is not that of a split message, or a field is out of range. */
   static @Nullable SplitMessage readFields(byte type, ByteBuffer input) {
+    try {
+      return decodeFields(type, input);
+    } catch (IllegalArgumentException _) {
+      return null;
+    }
+  }
+
+  private static @Nullable SplitMessage decodeFields(byte type, ByteBuffer input) {
     return switch (type) {
       case REQUEST -> new SplitRequest(input.getChar());
       case UPDATE ->

@@ -151,7 +151,7 @@ public record SplitFiles(ClusterDirectory directory) {
       return plan.findSite(config.getSiteId()).exists() ? plan : SplitPlan.NONE;
     } catch (NoSuchFileException _) {
       return SplitPlan.NONE;
-    } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
+    } catch (BufferUnderflowException | IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new IOException(getPath(name) + " is corrupt; delete it", e);
     }
   }

@@ -9,6 +9,8 @@ import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.check.SplitHistory;
 import dev.orderpipe.simulator.cluster.Draws;
 import dev.orderpipe.simulator.cluster.SimulatedCluster;
+import dev.orderpipe.simulator.cluster.SimulatedNode;
+import dev.orderpipe.simulator.cluster.SimulatedReplaceCommand;
 import dev.orderpipe.simulator.site.SiteFaults;
 import dev.orderpipe.simulator.site.SiteFaults.Target;
 import java.time.Duration;
@@ -35,6 +37,7 @@ public final class SplitFaults implements SplitHistory.Listener {
   private enum Kind {
     NODES,
     LEADER_CUT,
+    SLOT_REPLACEMENT,
     GATEWAY_RESTART,
     GATEWAY_PAUSE,
     GATEWAY_CUT,
@@ -128,6 +131,16 @@ public final class SplitFaults implements SplitHistory.Listener {
                 parent,
                 target ->
                     target.id().role() == Role.SEQUENCER && !target.isLeader().getAsBoolean()));
+      }
+      case SLOT_REPLACEMENT -> {
+        List<SimulatedNode> group =
+            cluster.getGroup(plan.parent(), Draws.drawElement(random, Role.ALL));
+        if (!group.isEmpty() && sites.getSiteCount() == 1) {
+          return SimulatedReplaceCommand.start(
+                      cluster, Draws.drawElement(random, group), cluster.getSpares().getFirst())
+                  .process()
+              ::crash;
+        }
       }
       case GATEWAY_RESTART ->
           cluster.restartGateway(random.nextInt(cluster.getConfig().gatewayCount()) + 1);

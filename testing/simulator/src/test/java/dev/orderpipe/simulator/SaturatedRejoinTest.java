@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.simulatedio.KnownIssue;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.cluster.ClusterSpec;
 import dev.orderpipe.simulator.cluster.ProgressChecker;
@@ -14,7 +13,10 @@ import dev.orderpipe.simulator.cluster.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SaturatedRejoinTest {
   private static final int TIMEOUT_SECONDS = 15;
@@ -42,12 +44,16 @@ class SaturatedRejoinTest {
     assertThat(restartMachine(50_000)).isEmpty();
   }
 
-  @Test
-  @KnownIssue(
-      cause = "the request rate is not limited for a joining node",
-      failure = "Expecting empty but was: .sequencer-3, order-3, risk-3, reply-3")
-  void saturatedMachineRejoins() {
-    assertThat(restartMachine(400_000)).isEmpty();
+  /** A cold JVM is that much slower, and its backlog grows until its code is compiled. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 8})
+  void saturatedMachineRejoinsOnceItSustainsTheLoad(int saturatedSeconds) {
+    long endNs = simulation.getNowNs() + TimeUnit.SECONDS.toNanos(1 + saturatedSeconds);
+    cluster.getHost(machine.getFirst()).getCore().setSlowdown(/* factor= */ 10, endNs);
+    cluster.getProber().getDelayChecker().setLimit(Duration.ofMillis(10));
+
+    assertThat(restartMachine(40_000)).isEmpty();
+    assertThat(cluster.getLoad().getRefusedCount()).isZero();
   }
 
   /** At 50 us per datagram, the machine is ejected for lag even without a restart. */

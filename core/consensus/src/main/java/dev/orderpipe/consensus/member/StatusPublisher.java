@@ -60,7 +60,7 @@ final class StatusPublisher {
       encodeLog(store.getLog());
     }
     encodeHealth(suspecting, replaying);
-    context.messenger().broadcastStatus(self.getBuffer());
+    context.broadcaster().broadcastStatus(self.getBuffer());
   }
 
   private boolean hasStateChanged() {

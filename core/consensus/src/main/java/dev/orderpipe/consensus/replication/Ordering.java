@@ -58,7 +58,7 @@ public final class Ordering {
     check(length <= maxLength, "the payload fits a datagram", length, maxLength);
     Entry entry = log.appendNew(entryView, payload, offset, length);
     context
-        .messenger()
+        .broadcaster()
         .broadcastEntry(
             ledView, entry, context.lossLimit().needsSmallEntries(context.clock().getNowNs()));
     context.clock().markBusy();

@@ -18,6 +18,7 @@ public record MemberContext(
     ViewState view,
     Members members,
     Messenger messenger,
+    Broadcaster broadcaster,
     ReorderBuffer reorderBuffer,
     LossLimit lossLimit,
     TransferClient transferClient) {
@@ -30,15 +31,20 @@ public record MemberContext(
       LogStore store) {
     ProtocolClock clock =
         new ProtocolClock(environment.getClock().getMonotonicNs(), settings.heartbeatInterval());
+    ViewState view = new ViewState(slot, store.getVotes(), environment.getMetrics());
+    Members members =
+        new Members(
+            slot, store.getVotes(), clock, settings.detection(), new DelayMeter(slot, environment));
+    Messenger messenger = new Messenger(transport);
     return new MemberContext(
         settings,
         environment,
         clock,
         store,
-        new ViewState(slot, store.getVotes(), environment.getMetrics()),
-        new Members(
-            slot, store.getVotes(), clock, settings.detection(), new DelayMeter(slot, environment)),
-        new Messenger(transport),
+        view,
+        members,
+        messenger,
+        new Broadcaster(transport, messenger, members, store.getLog(), view, clock),
         new ReorderBuffer(settings.store().cacheBytes() / 2),
         new LossLimit(
             Limits.getMaxPayloadBytes(transport.getMaxMessageLength()), environment.getMetrics()),

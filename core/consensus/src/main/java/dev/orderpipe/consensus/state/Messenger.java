@@ -28,21 +28,22 @@ public final class Messenger {
     groupOutbox = transport.getGroupOutbox(Role.SEQUENCER);
   }
 
-  public void broadcastStatus(Buffer status) {
-    groupOutbox.append(MessageType.LOG_STATUS, status, 0, StatusEncoder.BLOCK_LENGTH);
+  void appendStatus(Outbox outbox, Buffer status) {
+    outbox.append(MessageType.LOG_STATUS, status, 0, StatusEncoder.BLOCK_LENGTH);
   }
 
-  public void broadcastEntry(long view, Entry entry, boolean avoidsFragmentation) {
+  void appendEntry(Outbox outbox, long view, Entry entry, boolean avoidsFragmentation) {
+    int length = ReplicateEncoder.BLOCK_LENGTH + entry.getLength();
     if (avoidsFragmentation) {
-      groupOutbox.avoidFragmentation(ReplicateEncoder.BLOCK_LENGTH + entry.getLength());
+      outbox.avoidFragmentation(length);
     }
-    encodeEntry(groupOutbox, view, entry);
+    int offset = outbox.claim(MessageType.LOG_REPLICATE, length);
+    replicate.wrap(outbox.getBuffer(), offset).view(view);
+    entry.copyTo(outbox.getBuffer(), offset + ReplicateEncoder.BLOCK_LENGTH);
   }
 
   public void sendEntry(int slot, long view, Entry entry) {
-    Outbox outbox = getOutbox(slot);
-    outbox.avoidFragmentation(ReplicateEncoder.BLOCK_LENGTH + entry.getLength());
-    encodeEntry(outbox, view, entry);
+    appendEntry(getOutbox(slot), view, entry, /* avoidsFragmentation= */ true);
   }
 
   public void sendRepairRequest(int slot, long view, long firstIndex, long lastIndex) {
@@ -101,13 +102,6 @@ public final class Messenger {
   private static WitnessRequestEncoder claimWitnessRequest(Outbox outbox, long nonce) {
     int offset = outbox.claim(MessageType.WITNESS_REQUEST, WitnessRequestEncoder.BLOCK_LENGTH);
     return new WitnessRequestEncoder().wrap(outbox.getBuffer(), offset).nonce(nonce);
-  }
-
-  private void encodeEntry(Outbox outbox, long view, Entry entry) {
-    int offset =
-        outbox.claim(MessageType.LOG_REPLICATE, ReplicateEncoder.BLOCK_LENGTH + entry.getLength());
-    replicate.wrap(outbox.getBuffer(), offset).view(view);
-    entry.copyTo(outbox.getBuffer(), offset + ReplicateEncoder.BLOCK_LENGTH);
   }
 
   private Outbox getOutbox(int slot) {

@@ -20,6 +20,9 @@ public final class RecoveryThrottle {
    */
   private static final int MIN_CHUNKS_PER_SECOND = 50;
 
+  /** A chunk that a saturated receiver starts up to this late does not lower the rate. */
+  private static final long MAX_CREDIT_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
   // A stall of a host also causes signals, but only for a moment.
   private static final long MIN_RECURRENCE_NS = 2 * PAUSE_NS;
   private static final long MAX_RECURRENCE_NS = TimeUnit.MILLISECONDS.toNanos(300);
@@ -116,7 +119,9 @@ public final class RecoveryThrottle {
   }
 
   void recordChunk(int length, long nowNs) {
-    nextChunkNs = nowNs + TimeUnit.SECONDS.toNanos(length) / bytesPerSecond;
+    nextChunkNs =
+        Math.max(nextChunkNs, nowNs - MAX_CREDIT_NS)
+            + TimeUnit.SECONDS.toNanos(length) / bytesPerSecond;
     // A rate that limits nothing must not grow, or halving it would have no effect.
     if (hasDelayedChunk) {
       bytesPerSecond =

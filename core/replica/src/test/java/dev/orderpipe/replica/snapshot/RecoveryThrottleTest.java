@@ -19,6 +19,24 @@ final class RecoveryThrottleTest {
   }
 
   @Test
+  void aReceiverThatPollsRarelyReachesTheMaximumRate() {
+    transferForMillis(2000, /* congested= */ false);
+    long byteCount = 0;
+
+    for (int cycle = 0; cycle < 100; cycle++) {
+      nowNs += TimeUnit.MILLISECONDS.toNanos(10);
+      for (int length = throttle.admitChunk(nowNs);
+          length > 0;
+          length = throttle.admitChunk(nowNs)) {
+        throttle.recordChunk(length, nowNs);
+        byteCount += length;
+      }
+    }
+
+    assertThat(byteCount).isBetween(240 * MIB, 260 * MIB);
+  }
+
+  @Test
   void congestionPausesTheTransferAndHalvesItsRate() {
     transferForMillis(2000, /* congested= */ false);
     assertThat(transferForMillis(200, /* congested= */ true)).isZero();

@@ -13,6 +13,7 @@ import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.apache.commons.csv.CSVPrinter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +31,8 @@ public final class AccountExport {
   /** One partition's exported accounts, as they were after {@code sequence}. */
   public record Summary(int partition, long sequence, long accountCount) {}
 
-  private final CSVPrinter accountOutput;
-  private final @Nullable CSVPrinter positionOutput;
+  private final Writer accountOutput;
+  private final @Nullable Writer positionOutput;
 
   /** The partitions that remain to be exported, with their required sequence numbers. */
   private final NavigableMap<Integer, Long> requiredSequences = new TreeMap<>();
@@ -40,8 +40,7 @@ public final class AccountExport {
   private final int knownCount;
   private Cluster cluster;
 
-  private AccountExport(
-      Cluster cluster, CSVPrinter accountOutput, @Nullable CSVPrinter positionOutput)
+  private AccountExport(Cluster cluster, Writer accountOutput, @Nullable Writer positionOutput)
       throws IOException {
     this.cluster = cluster;
     knownCount = cluster.config().getPartitionCount();
@@ -61,10 +60,10 @@ public final class AccountExport {
     try {
       Path rows = workDirectory.resolve("accounts.csv");
       Path positionRows = workDirectory.resolve("positions.csv");
-      try (CSVPrinter accounts = Exports.CSV_FORMAT.print(Files.newBufferedWriter(rows));
-          CSVPrinter positions = Exports.CSV_FORMAT.print(Files.newBufferedWriter(positionRows))) {
-        accounts.printRecord(AccountRows.ACCOUNT_HEADER);
-        positions.printRecord(AccountRows.POSITION_HEADER);
+      try (Writer accounts = Files.newBufferedWriter(rows);
+          Writer positions = Files.newBufferedWriter(positionRows)) {
+        Exports.CSV_FORMAT.printRecord(accounts, AccountRows.ACCOUNT_HEADER.toArray());
+        Exports.CSV_FORMAT.printRecord(positions, AccountRows.POSITION_HEADER.toArray());
         AccountExport export =
             new AccountExport(
                 cluster.withCurrentSplits(), accounts, positionFile == null ? null : positions);
@@ -98,17 +97,13 @@ public final class AccountExport {
                 return newest;
               });
       addNewChildren(partition, point);
-      AccountRows rows =
-          new AccountRows(partition, point.getSequence(), accountOutput, positionOutput);
+      AccountRows rows = new AccountRows(partition, point, accountOutput, positionOutput);
       try (OfflineStage risk =
           new OfflineStage(Role.RISK, disk, StorageSettings.createDefault(0))) {
         risk.loadCheckpoint(OfflineStage.getCheckpointId(point.getCheckpoint(), Role.RISK));
         ((RiskStateMachine) risk.getMachine()).forEachAccount(rows);
       }
-      return new Summary(
-          partition,
-          point.getSequence(),
-          rows.writeRows(point.getAccountCount(), point.getRange()));
+      return new Summary(partition, point.getSequence(), rows.finishRows());
     }
   }
 

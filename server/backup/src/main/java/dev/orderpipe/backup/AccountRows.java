@@ -1,6 +1,8 @@
 package dev.orderpipe.backup;
 
+import dev.orderpipe.audit.Exports;
 import dev.orderpipe.audit.SpreadsheetText;
+import dev.orderpipe.control.state.RestorePoint;
 import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Money;
 import dev.orderpipe.protocol.Quantities;
@@ -9,18 +11,19 @@ import dev.orderpipe.protocol.record.AccountStatus;
 import dev.orderpipe.protocol.record.AccountType;
 import dev.orderpipe.stages.risk.AccountVisitor;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.apache.commons.csv.CSVPrinter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of one partition's accounts and positions, which it collects as an {@link
- * AccountVisitor}.
+ * Writes the rows of one partition's accounts and positions. It must visit the numbers in ascending
+ * order and then the names, and adds the numbers that were never used.
  */
 final class AccountRows implements AccountVisitor {
   static final List<String> ACCOUNT_HEADER =
@@ -39,31 +42,38 @@ final class AccountRows implements AccountVisitor {
 
   private record Position(String symbol, boolean isShort, long quantity, long collateral) {}
 
-  private record State(
-      AccountType type,
-      AccountStatus status,
-      long balance,
-      long exposure,
-      long filledExposure,
-      long openOrderCount,
-      List<Position> positions) {}
+  private static final Comparator<Position> POSITION_ORDER =
+      Comparator.comparing(Position::symbol).thenComparing(Position::isShort);
 
-  private static final State UNUSED =
-      new State(AccountType.CREDIT, AccountStatus.ACTIVE, 0, 0, 0, 0, List.of());
+  /** A writer takes a lock for each call, so it gets this many characters at once. */
+  private static final int FLUSH_LENGTH = 1 << 15;
 
-  private final Map<Long, State> statesByNumber = new HashMap<>();
-  private final List<Map.Entry<String, State>> namedStates = new ArrayList<>();
+  private static final String ZERO_MONEY = Money.format(0);
+
   private final SpreadsheetText spreadsheet = new SpreadsheetText();
-  private final int partition;
-  private final long sequence;
-  private final CSVPrinter accountOutput;
-  private final @Nullable CSVPrinter positionOutput;
-  private State lastState = UNUSED;
+  private final Map<String, String> cellsBySymbol = new HashMap<>();
+  private final Map<Enum<?>, String> cellsByConstant = new HashMap<>();
+  private final StringBuilder accountLines = new StringBuilder();
+  private final StringBuilder positionLines = new StringBuilder();
+
+  /** Those of {@link #accountCell}. */
+  private final List<Position> positions = new ArrayList<>();
+
+  private final String logPositionCells;
+  private final HashRange range;
+  private final long maxNumber;
+  private final Writer accountOutput;
+  private final @Nullable Writer positionOutput;
+
+  private String accountCell = "";
+  private long nextNumber = 1;
+  private long rowCount;
 
   AccountRows(
-      int partition, long sequence, CSVPrinter accountOutput, @Nullable CSVPrinter positionOutput) {
-    this.partition = partition;
-    this.sequence = sequence;
+      int partition, RestorePoint point, Writer accountOutput, @Nullable Writer positionOutput) {
+    logPositionCells = "," + partition + "," + point.getSequence();
+    range = point.getRange();
+    maxNumber = point.getAccountCount();
     this.accountOutput = accountOutput;
     this.positionOutput = positionOutput;
   }
@@ -77,66 +87,96 @@ final class AccountRows implements AccountVisitor {
       long exposure,
       long filledExposure,
       long openOrderCount) {
-    lastState =
-        new State(
-            type, status, balance, exposure, filledExposure, openOrderCount, new ArrayList<>());
-    if (AccountIds.isNamed(account)) {
-      namedStates.add(Map.entry(AccountIds.format(account), lastState));
-    } else {
-      statesByNumber.put(account, lastState);
-    }
+    addPositionLines();
+    boolean isNamed = AccountIds.isNamed(account);
+    addUnusedNumbers(isNamed ? maxNumber : Math.min(account - 1, maxNumber));
+    nextNumber = isNamed ? nextNumber : account + 1;
+    accountCell =
+        isNamed
+            ? spreadsheet.protectAccountName(AccountIds.format(account))
+            : Long.toString(account);
+    addAccountLine(accountCell, type, status, balance, exposure, filledExposure, openOrderCount);
   }
 
   @Override
   public void visitPosition(String symbol, boolean isShort, long quantity, long collateral) {
     if (positionOutput != null) {
-      lastState.positions.add(new Position(symbol, isShort, quantity, collateral));
+      positions.add(new Position(symbol, isShort, quantity, collateral));
     }
   }
 
-  /**
-   * Writes the partition's numbers up to {@code maxNumber}, and then its names. Returns their
-   * count.
-   */
-  long writeRows(long maxNumber, HashRange range) throws IOException {
-    long rowCount = namedStates.size();
-    for (long account = 1; account <= maxNumber; account++) {
-      if (range.containsAccount(account)) {
-        writeAccount(Long.toString(account), statesByNumber.getOrDefault(account, UNUSED));
-        rowCount++;
-      }
-    }
-    namedStates.sort(Map.Entry.comparingByKey());
-    for (Map.Entry<String, State> named : namedStates) {
-      writeAccount(spreadsheet.protectAccountName(named.getKey()), named.getValue());
-    }
+  /** Writes the remaining rows, and returns the number of accounts. */
+  long finishRows() {
+    addPositionLines();
+    addUnusedNumbers(maxNumber);
+    writeLines(accountLines, accountOutput, /* minLength= */ 0);
+    writeLines(positionLines, positionOutput, /* minLength= */ 0);
     return rowCount;
   }
 
-  private void writeAccount(String account, State state) throws IOException {
-    accountOutput.printRecord(
-        account,
-        Money.format(state.balance),
-        Money.format(state.exposure),
-        state.openOrderCount,
-        Money.format(state.filledExposure),
-        partition,
-        sequence,
-        state.type.name().toLowerCase(Locale.ROOT),
-        state.status.name().toLowerCase(Locale.ROOT));
-    if (positionOutput == null || state.positions.isEmpty()) {
-      return;
+  private void addUnusedNumbers(long lastNumber) {
+    for (; nextNumber <= lastNumber; nextNumber++) {
+      if (range.containsAccount(nextNumber)) {
+        addAccountLine(
+            Long.toString(nextNumber), AccountType.CREDIT, AccountStatus.ACTIVE, 0, 0, 0, 0);
+      }
     }
-    state.positions.sort(Comparator.comparing(Position::symbol).thenComparing(Position::isShort));
-    for (Position position : state.positions) {
-      positionOutput.printRecord(
-          account,
-          spreadsheet.protectText(position.symbol),
-          position.isShort ? "sell_short" : "buy",
-          Quantities.format(position.quantity),
-          Money.format(position.collateral),
-          partition,
-          sequence);
+  }
+
+  /** No cell of an account's row needs quotes. */
+  private void addAccountLine(
+      String account,
+      AccountType type,
+      AccountStatus status,
+      long balance,
+      long exposure,
+      long filledExposure,
+      long openOrderCount) {
+    accountLines.append(account);
+    appendMoney(accountLines, balance);
+    appendMoney(accountLines, exposure).append(',').append(openOrderCount);
+    appendMoney(accountLines, filledExposure).append(logPositionCells);
+    accountLines.append(formatConstant(type)).append(formatConstant(status)).append('\n');
+    writeLines(accountLines, accountOutput, FLUSH_LENGTH);
+    rowCount++;
+  }
+
+  private void addPositionLines() {
+    positions.sort(POSITION_ORDER);
+    for (Position position : positions) {
+      positionLines
+          .append(accountCell)
+          .append(',')
+          .append(
+              cellsBySymbol.computeIfAbsent(
+                  position.symbol,
+                  symbol -> Exports.CSV_FORMAT.format(spreadsheet.protectText(symbol))));
+      positionLines
+          .append(position.isShort ? ",sell_short," : ",buy,")
+          .append(Quantities.format(position.quantity));
+      appendMoney(positionLines, position.collateral).append(logPositionCells).append('\n');
+    }
+    positions.clear();
+    writeLines(positionLines, positionOutput, FLUSH_LENGTH);
+  }
+
+  private String formatConstant(Enum<?> constant) {
+    return cellsByConstant.computeIfAbsent(
+        constant, key -> "," + key.name().toLowerCase(Locale.ROOT));
+  }
+
+  private static StringBuilder appendMoney(StringBuilder line, long money) {
+    return line.append(',').append(money == 0 ? ZERO_MONEY : Money.format(money));
+  }
+
+  private static void writeLines(StringBuilder lines, @Nullable Writer output, int minLength) {
+    if (output != null && lines.length() >= minLength) {
+      try {
+        output.append(lines);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      lines.setLength(0);
     }
   }
 }

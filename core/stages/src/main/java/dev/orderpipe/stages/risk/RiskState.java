@@ -6,6 +6,7 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.TextField;
+import java.util.Arrays;
 
 /** The views of the risk stage's loaded tables. Each constructor uses only the views above it. */
 final class RiskState {
@@ -46,14 +47,20 @@ final class RiskState {
     return new Positions(tables.positions(), this);
   }
 
-  /** Changes no state. */
+  /** Visits the accounts in the unsigned order of their IDs. Changes no state. */
   void forEachAccount(AccountVisitor visitor) {
     Positions position = createPositionCursor();
     Buffer symbol = new Buffer(Limits.MAX_SYMBOL_LENGTH);
+    long[] sortKeys = new long[tables.accounts().size()];
+    int count = 0;
     for (int ordinal = 0; ordinal < accounts.getRowCount(); ordinal++) {
-      if (!accounts.moveToOccupiedRow(ordinal) || settings.hasMoved(accounts.getAccount())) {
-        continue;
+      if (accounts.moveToOccupiedRow(ordinal) && !settings.hasMoved(accounts.getAccount())) {
+        sortKeys[count++] = accounts.getAccount() ^ Long.MIN_VALUE;
       }
+    }
+    Arrays.sort(sortKeys, 0, count);
+    for (int index = 0; index < count; index++) {
+      accounts.moveToOccupiedRow(tables.accounts().findRow(sortKeys[index] ^ Long.MIN_VALUE));
       accounts.visitAccount(visitor);
       for (int row = accounts.getFirstPositionRow(); row != ABSENT; row = position.getNextRow()) {
         position.moveTo(row);

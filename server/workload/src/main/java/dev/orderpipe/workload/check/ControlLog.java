@@ -33,7 +33,7 @@ public final class ControlLog {
     forkSequence = -1;
   }
 
-  /** Creates the log of a child, which ignores added entries through {@code forkSequence}. */
+  /** Creates the log of a child, to which the last entries before the fork may be added too. */
   public ControlLog(ControlLog parent, long forkSequence) {
     this.parent = parent;
     this.forkSequence = forkSequence;
@@ -41,15 +41,11 @@ public final class ControlLog {
 
   /** Entries must be added in the order of their sequence numbers. */
   public void addDayChange(long sequence, int newDay) {
-    if (sequence > forkSequence) {
-      entries.add(new Entry(sequence, newDay));
-    }
+    entries.add(new Entry(sequence, newDay));
   }
 
   public void addEndOfDay(long sequence) {
-    if (sequence > forkSequence) {
-      entries.add(new Entry(sequence, 0));
-    }
+    entries.add(new Entry(sequence, 0));
   }
 
   /** Declares that every entry through {@code sequence} has been added. */

@@ -35,6 +35,9 @@ final class PartitionModel {
   /** Null once this has its state. */
   private @Nullable Fork pendingOrigin;
 
+  /** The entries of {@link #controls} through this one are part of the inherited state. */
+  private long inheritedSequence;
+
   private int nextControlIndex;
   private int currentDay;
   private long uncheckedCount;
@@ -103,6 +106,9 @@ final class PartitionModel {
     applyForksBefore(sequence);
     while (controls.getSequence(nextControlIndex) < sequence) {
       ControlLog.Entry entry = controls.getEntry(nextControlIndex++);
+      if (entry.sequence() <= inheritedSequence) {
+        continue;
+      }
       if (entry.isEndOfDay()) {
         rules.expireOrders(entry.sequence());
       } else {
@@ -171,9 +177,8 @@ final class PartitionModel {
     child.rules =
         rules.splitOff(new HashRange(fork.split.boundaryHash(), HashRange.ALL.lastHash()));
     child.currentDay = currentDay;
-    while (child.controls.getSequence(child.nextControlIndex) <= forkSequence) {
-      child.nextControlIndex++;
-    }
+    // A run that starts after the split may learn the date only from the child.
+    child.inheritedSequence = currentDay == 0 ? 0 : forkSequence;
     limits.recordFork(child.limits, rules.getOpenOrderCount(), child.rules.getOpenOrderCount());
   }
 

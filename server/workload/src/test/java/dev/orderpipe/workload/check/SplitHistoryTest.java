@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.partition.Split;
 import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.workload.RequestValues;
 import dev.orderpipe.workload.history.Answer;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +31,24 @@ class SplitHistoryTest {
   void acceptsACorrectHistoryWithSplits() {
     assertThat(run.checkHistory().uncheckedCount()).isZero();
     assertThat(run.cluster.map.getPartitionCount()).isEqualTo(5);
+  }
+
+  @Test
+  void childOfAnEarlierSplitLearnsTheDateFromItsOwnLog() {
+    ClusterRules rules = new ClusterRules(1, 30, Long.MAX_VALUE);
+    ControlLog parentControls = new ControlLog();
+    ControlLog childControls = new ControlLog(parentControls, 10);
+    PartitionModel child =
+        new PartitionModel(30, parentControls, new PartitionLimits(rules, true))
+            .createChild(new Split(0, 1, 1, 10), childControls);
+    child.applyForksBefore(Long.MAX_VALUE);
+    childControls.addDayChange(2, 20270102);
+    RequestValues order = new RequestValues().reset(RecordType.ORDER, 1);
+    order.sequence = 20;
+    order.day = 20270101;
+
+    assertThat(child.applyRequest(order, null, /* isFunded= */ true, Reason.DAY_CLOSED))
+        .isEqualTo(Reason.DAY_CLOSED);
   }
 
   @Test

@@ -1,6 +1,8 @@
 package dev.orderpipe.storage.block;
 
+import java.lang.foreign.MemorySegment;
 import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import sun.misc.Unsafe;
 
@@ -14,6 +16,26 @@ public final class RawMemory {
   private static final Unsafe UNSAFE = findUnsafe();
 
   private RawMemory() {}
+
+  public static long getAddress(ByteBuffer directBuffer) {
+    return MemorySegment.ofBuffer(directBuffer).address();
+  }
+
+  public static byte getByte(long address) {
+    return UNSAFE.getByte(address);
+  }
+
+  public static void putByte(long address, byte value) {
+    UNSAFE.putByte(address, value);
+  }
+
+  public static short getShort(long address) {
+    return UNSAFE.getShort(address);
+  }
+
+  public static void putShort(long address, short value) {
+    UNSAFE.putShort(address, value);
+  }
 
   public static long getLong(long address) {
     return UNSAFE.getLong(address);
@@ -68,6 +90,27 @@ public final class RawMemory {
     for (int i = 0; i < count; i++) {
       putLong(target + (long) i * Long.BYTES, source[offset + i]);
     }
+  }
+
+  /**
+   * Loads the first {@code count} of {@code addresses} into the processor's cache. Java has no
+   * prefetch instruction, but the misses of so short a loop overlap. The result must be stored.
+   */
+  public static int touch(long[] addresses, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += getByte(addresses[i]);
+    }
+    return sum;
+  }
+
+  /** Like {@link #touch}, for the first and the last of {@code length} bytes at each address. */
+  public static int touchRanges(long[] addresses, int count, int length) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += getByte(addresses[i]) + getByte(addresses[i] + length - 1);
+    }
+    return sum;
   }
 
   private static Unsafe findUnsafe() {

@@ -1,5 +1,7 @@
 package dev.orderpipe.storage.index;
 
+import dev.orderpipe.storage.block.RawMemory;
+
 /**
  * A cache line that refers to the newest 15 entries whose keys select it. An insert overwrites the
  * oldest slot, so a table of buckets is never cleared or rehashed.

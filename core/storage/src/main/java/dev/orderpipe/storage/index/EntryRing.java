@@ -2,6 +2,7 @@ package dev.orderpipe.storage.index;
 
 import dev.orderpipe.io.system.linux.MemoryPages;
 import dev.orderpipe.storage.block.NativeMemory;
+import dev.orderpipe.storage.block.RawMemory;
 import java.nio.ByteBuffer;
 
 /**

@@ -1,5 +1,7 @@
 package dev.orderpipe.storage.index;
 
+import dev.orderpipe.storage.block.RawMemory;
+
 /** Selects the keys of a group that pass the {@link RunFilter}. */
 final class FilterSearch {
   private final IndexLayout layout;

@@ -1,5 +1,7 @@
 package dev.orderpipe.storage.index;
 
+import dev.orderpipe.storage.block.RawMemory;
+
 /** The encoding of an entry, which is the same in memory and in tail files. */
 final class IndexEntry {
   private static final int KEY_HIGH_OFFSET = 0;

@@ -2,6 +2,7 @@ package dev.orderpipe.storage.index;
 
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.storage.block.Block;
+import dev.orderpipe.storage.block.RawMemory;
 import java.util.Arrays;
 
 /**

@@ -1,5 +1,6 @@
 package dev.orderpipe.storage.index;
 
+import dev.orderpipe.storage.block.RawMemory;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;

@@ -3,6 +3,7 @@ package dev.orderpipe.storage.index;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.storage.StoredFile;
 import dev.orderpipe.storage.block.FileSeries;
+import dev.orderpipe.storage.block.RawMemory;
 import dev.orderpipe.storage.block.TailFiles;
 import java.io.Closeable;
 import java.io.IOException;

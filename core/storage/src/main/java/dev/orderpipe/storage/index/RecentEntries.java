@@ -1,5 +1,6 @@
 package dev.orderpipe.storage.index;
 
+import dev.orderpipe.storage.block.RawMemory;
 import java.nio.ByteBuffer;
 
 /**

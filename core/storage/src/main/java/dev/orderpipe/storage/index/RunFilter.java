@@ -3,6 +3,7 @@ package dev.orderpipe.storage.index;
 import dev.orderpipe.io.system.linux.MemoryPages;
 import dev.orderpipe.storage.block.Block;
 import dev.orderpipe.storage.block.NativeMemory;
+import dev.orderpipe.storage.block.RawMemory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -5,6 +5,7 @@ import dev.orderpipe.storage.block.Block;
 import dev.orderpipe.storage.block.BlockFile;
 import dev.orderpipe.storage.block.BlockFileWriter;
 import dev.orderpipe.storage.block.FileScope;
+import dev.orderpipe.storage.block.RawMemory;
 import dev.orderpipe.storage.block.ReadMode;
 import java.io.IOException;
 import java.nio.ByteBuffer;

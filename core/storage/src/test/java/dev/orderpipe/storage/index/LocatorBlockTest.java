@@ -3,6 +3,7 @@ package dev.orderpipe.storage.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.storage.block.Block;
+import dev.orderpipe.storage.block.RawMemory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;

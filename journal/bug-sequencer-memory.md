@@ -23,3 +23,16 @@ and those of `5851d0f4` 414 to 447.
 At lower rates, an order replica falls off the ring sooner.
 
 **Tests.** `RingSizerTest`, `RingGrowthTest` and `CollectionScheduleTest.sequencerCollectsOutOfTurnAfterAGrowthOf48Mib`.
+
+## The ring's minimum
+
+The fixed schedule later found 465 MiB, in the only sequencer that had run since its warm-up. A shortened schedule of 100 s gave 416 MiB for that one, with native memory tracking:
+
+| Part | MiB | |
+|---|--:|---|
+| Heap, resident | 227 | 260 were committed, and 122 live: the ring 64, the log's cache 16, the audit's ring 8. The rest is garbage, and ZGC's pages of 32 MiB |
+| Other private memory | 123 | A restarted process has 70. The warm-up compiles all four roles |
+| Shared files | 53 | The class data archive and the JVM |
+
+So only the heap had room. At 75,000 requests/s, 64 MiB hold 16 s, although 6 s suffice at every higher rate. A sequencer's ring now starts at half of `ring_mib`, and grows as before.
+A quarter would not outlast an isolation of 6 s. The warm-up alone peaks at 386 to 409 MiB, of which 55 are the compilers' scratch memory.

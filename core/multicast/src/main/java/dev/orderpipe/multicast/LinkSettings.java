@@ -49,7 +49,7 @@ public record LinkSettings(
 
   /** Returns the most batches in a ring of {@code maxRingBytes}, whose batches are longer. */
   int getMaxRingBatches() {
-    return maxBatches * Math.clamp(maxRingBytes / ringBytes / 2, 1, Integer.MAX_VALUE / maxBatches);
+    return maxBatches * Math.clamp(maxRingBytes / ringBytes / 4, 1, Integer.MAX_VALUE / maxBatches);
   }
 
   public LinkSettings withMaxRingBytes(long bytes) {

@@ -88,7 +88,10 @@ public record NodeSettings(
   public NodeSettings withMemoryBudget(MemoryBudget budget, LongSupplier tableCapacity) {
     return new NodeSettings(
         log,
-        sequencer.withMaxRingBytes(budget.getMaxRingBytes()),
+        // Its ring grows with the rate, so a smaller start saves memory where the rate is low.
+        sequencer
+            .withMaxRingBytes(budget.getRingBytes() / 2)
+            .withMaxRingBytes(budget.getMaxRingBytes()),
         replica.withMemory(
             createLinkSettings(budget.getRingBytes()).withMaxRingBytes(budget.getMaxRingBytes()),
             tableCapacity),

@@ -32,7 +32,7 @@ class SequencerRingSettingsTest {
 
     assertThat(link.maxRingBytes()).isEqualTo(budget.getMaxRingBytes());
     assertThat(link.ringBytes())
-        .isEqualTo((long) config.limits().ringMib() << 20)
+        .isEqualTo(((long) config.limits().ringMib() << 20) / 2)
         .isLessThan(link.maxRingBytes());
   }
 }

@@ -139,7 +139,15 @@ public final class SequencerService implements NodeService, LogListener {
     router = new MessageRouter(clients, monitor, batching, link, commits);
     SlotChannel channel = transport.getSlotChannel();
     splits =
-        new SplitAgent(self, config, channel, log, committed, monitor, auditRecord, environment);
+        new SplitAgent(
+            self,
+            config,
+            channel,
+            log,
+            committed,
+            monitor,
+            auditRecord::recordLiveReader,
+            environment);
     sites = new SiteAgent(self, channel, log, committed, monitor, splits, environment);
     announcer = new Announcer(self, transport, log, committed, monitor, auditRecord);
     heartbeat =

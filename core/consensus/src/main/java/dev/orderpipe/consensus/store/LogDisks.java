@@ -4,22 +4,18 @@ import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
 import dev.orderpipe.protocol.Limits;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 
 /** The operator's commands on the disks of a stopped member. Blocking. */
 public final class LogDisks {
+  /** The file that formatting writes last. */
+  public static final String LAST_FILE_NAME = VoteFile.FILE_NAME;
+
   private LogDisks() {}
 
   /** Returns whether {@code dataDisk} holds any file of a log, intact or not. */
   static boolean isFormatted(Disk dataDisk) throws IOException {
     return dataDisk.listFiles().contains(VoteFile.FILE_NAME)
         || !SegmentNames.listNumbers(dataDisk).isEmpty();
-  }
-
-  /** Returns whether {@code dataDirectory} has had a log. It takes no lock. */
-  public static boolean hasVoteFile(Path dataDirectory) {
-    return Files.exists(dataDirectory.resolve(VoteFile.FILE_NAME));
   }
 
   /**

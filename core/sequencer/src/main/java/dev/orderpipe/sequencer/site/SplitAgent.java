@@ -6,6 +6,7 @@ import dev.orderpipe.control.health.NodeCondition;
 import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.control.state.SplitState;
 import dev.orderpipe.io.Environment;
+import dev.orderpipe.io.Worker;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
@@ -25,7 +26,6 @@ import dev.orderpipe.protocol.slot.SplitMessage.SplitRequest;
 import dev.orderpipe.protocol.slot.SplitMessage.SplitStatus;
 import dev.orderpipe.protocol.slot.SplitMessage.SplitUpdate;
 import dev.orderpipe.protocol.transport.SlotChannel;
-import dev.orderpipe.sequencer.AuditRecord;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +56,7 @@ public final class SplitAgent {
   private final ReplicatedLog log;
   private final SequencerState committed;
   private final ClusterMonitor monitor;
-  private final AuditRecord auditRecord;
+  private final LongConsumer readListener;
   private final Environment environment;
   private List<SplitUpdate> publishedSplits = List.of();
   private long publishedVersion;
@@ -64,6 +65,7 @@ public final class SplitAgent {
   private @Nullable ParentStatus parentStatus;
   private @Nullable SplitCommand command;
 
+  /** {@code readListener} gets the time whenever a local child is reading the feed. */
   public SplitAgent(
       NodeId self,
       ClusterConfig config,
@@ -71,7 +73,7 @@ public final class SplitAgent {
       ReplicatedLog log,
       SequencerState committed,
       ClusterMonitor monitor,
-      AuditRecord auditRecord,
+      LongConsumer readListener,
       Environment environment) {
     this.self = self;
     this.config = config;
@@ -79,7 +81,7 @@ public final class SplitAgent {
     this.log = log;
     this.committed = committed;
     this.monitor = monitor;
-    this.auditRecord = auditRecord;
+    this.readListener = readListener;
     this.environment = environment;
   }
 
@@ -154,7 +156,7 @@ public final class SplitAgent {
       tracker.recordStatus(status, log.getCommitIndex(), nowNs);
     }
     if (status.siteId() == channel.getSiteId()) {
-      auditRecord.recordLiveReader(nowNs);
+      readListener.accept(nowNs);
       // Followers answer too, because the child may not know the leader's address.
       int leaderSlot =
           log.getLeaderSlot() == ReplicatedLog.NO_LEADER ? self.slot() : log.getLeaderSlot();
@@ -170,6 +172,12 @@ public final class SplitAgent {
     if (plan.attempt() != trackedAttempt) {
       trackedAttempt = plan.attempt();
       trackers.clear();
+      if (plan.exists()) {
+        try (Worker worker =
+            environment.createWorker("split-warm-up", Environment.Priority.BACKGROUND)) {
+          worker.submit(new SplitWarmUp(plan));
+        }
+      }
       for (ChildSite site : plan.sites()) {
         boolean isLocal = site.siteId() == channel.getSiteId();
         trackers.put(

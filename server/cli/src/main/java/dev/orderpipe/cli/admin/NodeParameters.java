@@ -3,7 +3,7 @@ package dev.orderpipe.cli.admin;
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.Cluster;
-import dev.orderpipe.supervisor.split.ChildStarter;
+import dev.orderpipe.supervisor.node.ChildStarter;
 import java.io.IOException;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;

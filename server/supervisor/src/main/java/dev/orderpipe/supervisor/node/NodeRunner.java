@@ -21,7 +21,6 @@ import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.LaunchMode;
 import dev.orderpipe.supervisor.PidFile;
 import dev.orderpipe.supervisor.Ports;
-import dev.orderpipe.supervisor.split.ChildStarter;
 import dev.orderpipe.supervisor.storage.ArchivingDisk;
 import dev.orderpipe.supervisor.storage.AuditArchive;
 import dev.orderpipe.supervisor.storage.NodeStorage;

@@ -10,6 +10,7 @@ import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.LaunchMode;
 import dev.orderpipe.supervisor.PidFile;
 import dev.orderpipe.supervisor.Ports;
+import dev.orderpipe.supervisor.ProcessStopper;
 import dev.orderpipe.supervisor.node.NodeWarmUp;
 import dev.orderpipe.supervisor.storage.NodeStorage;
 import dev.orderpipe.supervisor.support.CommandException;
@@ -62,8 +63,7 @@ public final class BackgroundStarter {
   /** Starts the nodes that are not running, waits until they answer, and returns their number. */
   public int startNodes(boolean restartCrashedNodes, Duration warmUpLimit) throws IOException {
     if (!restartCrashedNodes) {
-      BackgroundStopper.stopProcesses(
-          getSupervisors().stream().map(Supervisor::getPidFile).toList());
+      ProcessStopper.stopProcesses(getSupervisors().stream().map(Supervisor::getPidFile).toList());
     }
     try {
       return startStoppedNodes(nodes, warmUpLimit);
@@ -77,8 +77,7 @@ public final class BackgroundStarter {
 
   /** Restarts the supervisors that run, with this build, and returns whether there are any. */
   boolean replaceSupervisors(Duration warmUpLimit) throws IOException {
-    if (BackgroundStopper.stopProcesses(
-            getSupervisors().stream().map(Supervisor::getPidFile).toList())
+    if (ProcessStopper.stopProcesses(getSupervisors().stream().map(Supervisor::getPidFile).toList())
         == 0) {
       return false;
     }

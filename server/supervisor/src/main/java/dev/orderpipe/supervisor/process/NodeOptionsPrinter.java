@@ -2,7 +2,7 @@ package dev.orderpipe.supervisor.process;
 
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.supervisor.Cluster;
-import dev.orderpipe.supervisor.split.ChildStarter;
+import dev.orderpipe.supervisor.node.ChildStarter;
 import dev.orderpipe.supervisor.support.Failures;
 import java.nio.file.Path;
 

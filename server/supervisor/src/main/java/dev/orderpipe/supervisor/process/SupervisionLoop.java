@@ -7,6 +7,7 @@ import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.PidFile;
+import dev.orderpipe.supervisor.ProcessStopper;
 import dev.orderpipe.tuning.HostInspector;
 import java.io.IOException;
 import java.util.List;
@@ -88,7 +89,7 @@ final class SupervisionLoop implements Agent {
       } else if (agent.getNodes().stream()
           .map(NodeConfig::address)
           .anyMatch(node.address()::equals)) {
-        BackgroundStopper.findProcesses(List.of(pidFile)).forEach(ProcessHandle::destroyForcibly);
+        ProcessStopper.findProcesses(List.of(pidFile)).forEach(ProcessHandle::destroyForcibly);
       }
     } catch (IOException e) {
       LOG.error("Cannot read the PID file of {}: {}", node.name(), e.toString());

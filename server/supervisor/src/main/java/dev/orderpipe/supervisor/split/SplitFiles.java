@@ -8,7 +8,7 @@ import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.partition.SplitPlan;
 import dev.orderpipe.supervisor.Cluster;
-import dev.orderpipe.supervisor.process.BackgroundStopper;
+import dev.orderpipe.supervisor.ProcessStopper;
 import dev.orderpipe.supervisor.support.FileTrees;
 import java.io.Closeable;
 import java.io.IOException;
@@ -83,22 +83,22 @@ public record SplitFiles(ClusterDirectory directory) {
   /**
    * Returns the plan of a {@code split} command that has not returned, or {@link SplitPlan#NONE}.
    */
-  SplitPlan readRequestedPlan(ClusterConfig config) throws IOException {
+  public SplitPlan readRequestedPlan(ClusterConfig config) throws IOException {
     return readPlan(COMMAND_NAME, config);
   }
 
-  void writeRequestedPlan(SplitPlan plan) throws IOException {
+  public void writeRequestedPlan(SplitPlan plan) throws IOException {
     try (Closeable _ = lockFile(LOCK_NAME)) {
       writePlan(COMMAND_NAME, plan);
     }
   }
 
-  void deleteRequestedPlan() throws IOException {
+  public void deleteRequestedPlan() throws IOException {
     Files.deleteIfExists(getPath(COMMAND_NAME));
   }
 
   /** Waits for the lock of another process. One process must not request a lock twice. */
-  Closeable lockFile(String name) throws IOException {
+  public Closeable lockFile(String name) throws IOException {
     FileChannel file =
         FileChannel.open(
             Files.createDirectories(directory.getRunDirectory()).resolve(name),
@@ -132,7 +132,7 @@ public record SplitFiles(ClusterDirectory directory) {
                         addresses.get(id.index())))
             .toList();
     Cluster cluster = new Cluster(directory, config);
-    BackgroundStopper.stopProcesses(nodes.stream().map(cluster::getPidFile).toList());
+    ProcessStopper.stopProcesses(nodes.stream().map(cluster::getPidFile).toList());
     for (NodeConfig node : nodes) {
       if (cluster.getPidFile(node).isOwned()) {
         throw new IOException("the split is cancelled, so stop " + node.name());

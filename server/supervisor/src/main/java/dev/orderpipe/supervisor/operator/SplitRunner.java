@@ -1,4 +1,4 @@
-package dev.orderpipe.supervisor.split;
+package dev.orderpipe.supervisor.operator;
 
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewayClient;
@@ -22,6 +22,8 @@ import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.Ports;
 import dev.orderpipe.supervisor.process.BackgroundStarter;
 import dev.orderpipe.supervisor.process.JavaCommands;
+import dev.orderpipe.supervisor.split.SplitConnection;
+import dev.orderpipe.supervisor.split.SplitFiles;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.net.InetAddress;

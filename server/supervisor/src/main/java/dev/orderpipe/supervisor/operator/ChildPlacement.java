@@ -1,4 +1,4 @@
-package dev.orderpipe.supervisor.split;
+package dev.orderpipe.supervisor.operator;
 
 import dev.orderpipe.node.split.SplitProcedure.Standby;
 import dev.orderpipe.protocol.NodeId;

@@ -1,5 +1,6 @@
 package dev.orderpipe.protocol.record;
 
+import dev.orderpipe.protocol.ByteArrays;
 import dev.orderpipe.protocol.Buffer;
 
 /**
@@ -34,16 +35,16 @@ public final class CancelDecisions {
       long filledValue,
       long openQuantity,
       long price) {
-    Buffer buffer = output.getBuffer();
-    int bodyOffset = output.getBodyOffset();
-    buffer.putByte(bodyOffset + DecisionEncoder.reasonEncodingOffset(), (byte) decision);
-    buffer.putShort(bodyOffset + DAY_OFFSET, (short) orderEpochDay);
-    buffer.putLong(bodyOffset + QUANTITY_OFFSET, filledQuantity);
-    buffer.putLong(bodyOffset + VALUE_OFFSET, filledQuantity == NOT_STORED ? 0 : filledValue);
-    buffer.putLong(bodyOffset + OPEN_QUANTITY_OFFSET, openQuantity);
-    buffer.putLong(bodyOffset + PRICE_OFFSET, price);
+    byte[] bytes = output.getBuffer().byteArray();
+    int offset = output.getBodyOffset();
+    bytes[offset + DecisionEncoder.reasonEncodingOffset()] = (byte) decision;
+    ByteArrays.putShort(bytes, offset + DAY_OFFSET, (short) orderEpochDay);
+    ByteArrays.putLong(bytes, offset + QUANTITY_OFFSET, filledQuantity);
+    ByteArrays.putLong(bytes, offset + VALUE_OFFSET, filledQuantity == NOT_STORED ? 0 : filledValue);
+    ByteArrays.putLong(bytes, offset + OPEN_QUANTITY_OFFSET, openQuantity);
+    ByteArrays.putLong(bytes, offset + PRICE_OFFSET, price);
     int flags = (isNamedByReplace ? IS_NAMED_BY_REPLACE : 0) | (wasUnchanged ? WAS_UNCHANGED : 0);
-    buffer.putByte(bodyOffset + FLAGS_OFFSET, (byte) flags);
+    bytes[offset + FLAGS_OFFSET] = (byte) flags;
     output.endRecord(DecisionEncoder.TEMPLATE_ID, BODY_BYTES);
   }
 

@@ -243,7 +243,7 @@ final class Accounts extends RowCursor {
 
   /** {@code amount} is positive. */
   boolean isAvailable(long amount) {
-    return isAvailable(address, amount);
+    return amount <= getBalance() && getBalance() - amount >= getExposure();
   }
 
   /** Returns whether the exposures of the account and its group then still fit a long. */
@@ -311,42 +311,23 @@ final class Accounts extends RowCursor {
         "an exposure is not negative",
         getFilledExposure(),
         difference);
-    addToOuterExposures(FirmExposure.FILLED, difference);
+    firm.add(FirmExposure.FILLED, difference);
+    addToGroup(FirmExposure.FILLED, difference);
   }
 
-  void addToOpenOrders(long countDifference, long valueDifference, int lifetime) {
-    addToTotals(address, getRow(), countDifference, valueDifference);
-    if (lifetime != DAY) {
-      addToParts(countDifference, valueDifference, lifetime);
-    }
-    addToOuterExposures(lifetime, valueDifference);
+  void addToDayOrders(long countDifference, long valueDifference) {
+    addToTotals(countDifference, valueDifference);
+    firm.addToTotal(valueDifference);
+    addToGroup(DAY, valueDifference);
   }
 
-  /**
-   * For the {@link PlainOrderPath}: adds or removes a day order, without selecting its account.
-   * Returns false, and changes nothing, unless the candidate row of {@code request} is that of an
-   * active credit account without a group, no event follows the order, and any value is available.
-   */
-  boolean tryAddToPlainAccount(PlannedRequest request, long orderSequence, long count, long value) {
-    int candidateRow = request.accountRow;
-    if (candidateRow == ABSENT) {
-      return false;
-    }
-    long row = getAddress(candidateRow);
-    long eventSequence = getValue(row, UPDATE_SEQUENCE);
-    long differences =
-        (getValue(row, ACCOUNT) ^ request.getAccount())
-            | (getValue(row, ATTRIBUTES) & ~IS_OPENED)
-            | (eventSequence ^ expiry.getLatestEventSequence());
-    if (differences != 0
-        || orderSequence < Math.max(eventSequence, getValue(row, CLOSE_SEQUENCE))
-        || expiry.isRecalledAfter(orderSequence, DAY)
-        || (count > 0 && !isAvailable(row, value))) {
-      return false;
-    }
-    addToTotals(row, candidateRow, count, value);
-    firm.add(DAY, value);
-    return true;
+  /** {@code lifetime} is not {@code DAY}. */
+  void addToLastingOrders(long countDifference, long valueDifference, int lifetime) {
+    addToTotals(countDifference, valueDifference);
+    OPEN_VALUE.addToPart(this, lifetime, valueDifference);
+    OPEN_COUNT.addToPart(this, lifetime, countDifference);
+    firm.add(lifetime, valueDifference);
+    addToGroup(lifetime, valueDifference);
   }
 
   /** Changes no state. */
@@ -361,38 +342,16 @@ final class Accounts extends RowCursor {
         OPEN_COUNT.computeTotal(this, expiry, getValue(UPDATE_SEQUENCE)));
   }
 
-  private static boolean isAvailable(long row, long amount) {
-    long balance = getValue(row, BALANCE);
-    return amount <= balance
-        && balance - amount >= getValue(row, FILLED_EXPOSURE) + getValue(row, TOTAL_VALUE);
-  }
-
-  private void addToTotals(long row, int rowId, long countDifference, long valueDifference) {
-    recordChange(
-        row,
-        rowId,
-        weighValue(TOTAL_VALUE, valueDifference) + weighValue(TOTAL_COUNT, countDifference));
-    long value = getValue(row, TOTAL_VALUE) + valueDifference;
-    long count = getValue(row, TOTAL_COUNT) + countDifference;
-    putValue(row, TOTAL_VALUE, value);
-    putValue(row, TOTAL_COUNT, count);
-    checkSums(count, value);
-  }
-
-  private void addToParts(long countDifference, long valueDifference, int lifetime) {
-    OPEN_VALUE.addToPart(this, lifetime, valueDifference);
-    OPEN_COUNT.addToPart(this, lifetime, countDifference);
-  }
-
-  private void addToOuterExposures(int part, long difference) {
-    firm.add(part, difference);
-    if (difference != 0 && hasGroup()) {
-      addToGroup(part, difference);
-    }
+  private void addToTotals(long countDifference, long valueDifference) {
+    beginChange();
+    endChange(writeSum(TOTAL_VALUE, valueDifference) + writeSum(TOTAL_COUNT, countDifference));
+    checkSums(getValue(TOTAL_COUNT), getValue(TOTAL_VALUE));
   }
 
   private void addToGroup(int part, long difference) {
-    groups.selectRow(getGroupRow()).addToExposure(part, difference);
+    if (hasGroup()) {
+      groups.selectRow(getGroupRow()).addToExposure(part, difference);
+    }
   }
 
   private boolean findAndUpdateAccount(long account) {

@@ -27,6 +27,11 @@ final class Clients extends RowCursor {
 
   static final int MAX_COUNT = 4096;
 
+  private static final int CACHE_LENGTH = 1024;
+
+  /** By the low bits of a name's hash: the row that the last search found. */
+  private final int[] cachedRows = new int[CACHE_LENGTH];
+
   private final Buffer name = new Buffer(Limits.MAX_ID_LENGTH);
   private int engagedSwitchCount;
 
@@ -49,7 +54,14 @@ final class Clients extends RowCursor {
 
   /** Returns whether the client has a row. {@code nameHash} is 0 for a request without a client. */
   boolean selectClient(long nameHash) {
-    return nameHash != 0 && table.size() > 0 && !moveTo(table.findRow(nameHash)).isAbsent();
+    if (nameHash == 0 || table.size() == 0) {
+      return false;
+    }
+    int index = (int) nameHash & (CACHE_LENGTH - 1);
+    if (moveTo(cachedRows[index]).getValue(NAME_HASH) != nameHash) {
+      cachedRows[index] = moveTo(table.findRow(nameHash)).getRow();
+    }
+    return !isAbsent();
   }
 
   long getNameHash() {

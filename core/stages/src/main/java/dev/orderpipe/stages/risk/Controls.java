@@ -30,12 +30,11 @@ final class Controls {
   private static final long FIRM_TARGET = -1;
   private static final long DEFAULT_MAX_PRICE_AGE_MILLIS = 300_000;
 
+  private static final int GROUP_CACHE_LENGTH = 4096;
+
   private final LongTable table;
   private final RowCursor cursor;
   private final RowCursor firm;
-
-  /** On the row of the account of {@link #selectAccount}. */
-  private final RowCursor account;
 
   private final Accounts accounts;
   private final Groups groups;
@@ -48,13 +47,24 @@ final class Controls {
   private int engagedSwitchCount;
   private boolean isEmpty;
   private boolean requiresConfirmation;
+  private boolean hasAccountRows;
+  private boolean hasGroupRows;
+  private long firmBudget;
+
+  // The order limits of the account of selectAccount, or else of the firm. 0 is not set.
+  private long maxQuantity;
+  private long maxValue;
+  private long collarBasisPoints;
+  private long maxDuplicates;
+
+  /** By the low bits of a group's row: the row that the last search for its limit found. */
+  private final int[] cachedGroupRows = new int[GROUP_CACHE_LENGTH];
 
   /** {@code table} has been loaded. */
   Controls(LongTable table, RiskState state) {
     this.table = table;
     cursor = table.createCursor();
     firm = table.createCursor();
-    account = table.createCursor();
     accounts = state.accounts;
     groups = state.groups;
     firmExposure = state.firm;
@@ -65,7 +75,7 @@ final class Controls {
         countSelectedRow(1);
       }
     }
-    readFirmRow();
+    updateDerivedValues();
   }
 
   /** {@code scope} is not {@code CLIENT}, and {@code target} is 0 for the firm. */
@@ -94,7 +104,7 @@ final class Controls {
 
   /** Returns -1 if there is none. */
   long getFirmBudget() {
-    return MAX_EXPOSURE.read(firm) - 1;
+    return firmBudget;
   }
 
   /** {@code amount} is -1 for none. It is this partition's own, so it ends any division. */
@@ -110,7 +120,7 @@ final class Controls {
     }
     countSelectedRow(-1);
     table.removeRow(row);
-    readFirmRow();
+    updateDerivedValues();
     return true;
   }
 
@@ -150,27 +160,33 @@ final class Controls {
 
   /** Selects the limits of {@code target}, and returns whether a kill switch stops its order. */
   boolean selectAccount(long target, int sessionId) {
-    account.moveTo(findRow(KillScope.ACCOUNT, target));
+    boolean isAccountKilled = hasAccountRows && selectAccountRow(target);
     return engagedSwitchCount > 0
-        && (isFirmKilled()
-            || KILL_SWITCH.read(account) != 0
+        && (isAccountKilled
+            || isFirmKilled()
             || KILL_SWITCH.read(cursor.moveTo(findRow(KillScope.GATEWAY, sessionId))) != 0);
   }
 
-  /** Returns the selected account's value, or else the firm's. */
-  long getOrderLimit(ControlField field) {
-    long limit = field.read(account);
-    return limit != 0 ? limit : field.read(firm);
+  long getMaxQuantity() {
+    return maxQuantity;
+  }
+
+  long getMaxValue() {
+    return maxValue;
+  }
+
+  long getCollarBasisPoints() {
+    return collarBasisPoints;
+  }
+
+  long getMaxDuplicates() {
+    return maxDuplicates;
   }
 
   /** Returns whether the account in {@link Accounts} may add {@code value} to its exposure. */
   Reason checkExposure(long value) {
-    if (accounts.hasGroup() && getRowCount(KillScope.GROUP) > 0) {
-      groups.selectRow(accounts.getGroupRow());
-      long limit = MAX_EXPOSURE.read(cursor.moveTo(findRow(KillScope.GROUP, groups.getGroup())));
-      if (limit != 0 && value > limit - 1 - groups.getExposure()) {
-        return Reason.GROUP_LIMIT;
-      }
+    if (hasGroupRows && accounts.hasGroup() && exceedsGroupLimit(value)) {
+      return Reason.GROUP_LIMIT;
     }
     long budget = getFirmBudget();
     if (budget < 0) {
@@ -249,7 +265,39 @@ final class Controls {
     } else {
       table.removeRow(cursor.getRow());
     }
-    readFirmRow();
+    updateDerivedValues();
+  }
+
+  /** Returns whether the account's kill switch is engaged. */
+  private boolean selectAccountRow(long target) {
+    cursor.moveTo(table.findRow(target, KillScope.ACCOUNT.value()));
+    readOrderLimits();
+    return KILL_SWITCH.read(cursor) != 0;
+  }
+
+  /** Each value of the row under the cursor replaces the firm's. */
+  private void readOrderLimits() {
+    maxQuantity = readOrderLimit(MAX_QUANTITY);
+    maxValue = readOrderLimit(MAX_VALUE);
+    collarBasisPoints = readOrderLimit(COLLAR_BASIS_POINTS);
+    maxDuplicates = readOrderLimit(MAX_DUPLICATES);
+  }
+
+  private long readOrderLimit(ControlField field) {
+    long limit = field.read(cursor);
+    return limit != 0 ? limit : field.read(firm);
+  }
+
+  private boolean exceedsGroupLimit(long value) {
+    Groups group = groups.selectRow(accounts.getGroupRow());
+    RowCursor control = cursor;
+    int index = group.getRow() & (GROUP_CACHE_LENGTH - 1);
+    if (control.moveTo(cachedGroupRows[index]).getValue(TARGET) != group.getGroup()
+        || control.getValue(SCOPE) != KillScope.GROUP.value()) {
+      cachedGroupRows[index] = control.moveTo(findRow(KillScope.GROUP, group.getGroup())).getRow();
+    }
+    long limit = MAX_EXPOSURE.read(control);
+    return limit != 0 && value > limit - 1 - group.getExposure();
   }
 
   private boolean hasMoved(int row) {
@@ -271,9 +319,13 @@ final class Controls {
     engagedSwitchCount += KILL_SWITCH.read(cursor) != 0 ? difference : 0;
   }
 
-  private void readFirmRow() {
+  private void updateDerivedValues() {
     firm.moveTo(findRow(KillScope.FIRM, 0));
-    account.moveTo(ABSENT);
+    cursor.moveTo(ABSENT);
+    readOrderLimits();
+    firmBudget = MAX_EXPOSURE.read(firm) - 1;
+    hasAccountRows = getRowCount(KillScope.ACCOUNT) > 0;
+    hasGroupRows = getRowCount(KillScope.GROUP) > 0;
     isEmpty = table.size() == 0;
     requiresConfirmation = VENUE_CONFIRMATION.read(firm) != 0;
   }

@@ -22,6 +22,7 @@ final class DuplicateWindows extends RowCursor {
   // The selected key.
   private long selectedHash;
   private long selectedAccount;
+  private int keyHash;
 
   DuplicateWindows(LongTable table, RiskSettings settings) {
     super(table);
@@ -46,15 +47,17 @@ final class DuplicateWindows extends RowCursor {
   long selectWindow(long account, long valueHash, long nowMicros) {
     selectedHash = valueHash;
     selectedAccount = account;
-    moveTo(table.findRow(valueHash, account));
+    keyHash = table.hashKey(valueHash);
+    moveTo(table.findHashedRow(keyHash, valueHash, account));
     return WINDOW.getCount(this, nowMicros);
   }
 
   void countOrder(long nowMicros) {
     if (WINDOW.getCount(this, nowMicros) == 0) {
       beginWindow(nowMicros);
+    } else {
+      WINDOW.countOrder(this, nowMicros);
     }
-    WINDOW.countOrder(this, nowMicros);
   }
 
   /** Loads the groups from which the next {@code count} new windows probably remove a key. */
@@ -77,11 +80,14 @@ final class DuplicateWindows extends RowCursor {
     int size = table.size();
     if (size == 0
         || (WINDOW.getCount(moveTo(ordinal), nowMicros) > 0 && size < settings.getMaxWindows())) {
-      insertKey(selectedHash, selectedAccount);
+      beginInsertion(keyHash);
     } else {
       reuseOrdinal.set(ordinal + 1 == size ? 0 : ordinal + 1);
-      replaceKey(selectedHash, selectedAccount);
-      WINDOW.clear(this);
+      beginKeyChange(keyHash);
     }
+    endChange(
+        writeValue(0, selectedHash)
+            + writeValue(1, selectedAccount)
+            + WINDOW.writeFirstOrder(this, nowMicros));
   }
 }

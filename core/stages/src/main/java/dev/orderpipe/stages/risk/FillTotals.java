@@ -12,7 +12,7 @@ import dev.orderpipe.stages.table.RowCursor;
  * are only reported, so a full table evicts its oldest row, which affects no decision. It has a
  * cursor on the order that was selected last.
  */
-final class FillTotals {
+final class FillTotals extends RowCursor {
   /** A total that has overflowed, or that was not stored before an upgrade. */
   static final long UNKNOWN = Long.MAX_VALUE;
 
@@ -34,7 +34,7 @@ final class FillTotals {
   static final int COLUMN_COUNT = 6;
 
   /** Is added to the origin if the key is that of a replace. */
-  private static final int IS_REPLACE_NAME = 4;
+  static final int IS_REPLACE_NAME = 4;
 
   private static final int ORIGIN_MASK = IS_REPLACE_NAME - 1;
   private static final int IS_BUY = 1 << 3;
@@ -59,14 +59,15 @@ final class FillTotals {
     }
   }
 
-  private final LongTable table;
-  private final RowCursor cursor;
   private final RiskSettings settings;
-  private final long[] newRow = new long[COLUMN_COUNT];
+
+  // The selected key.
+  private long selectedKey;
+  private long selectedSecondKey;
+  private int selectedHash;
 
   FillTotals(LongTable table, RiskSettings settings) {
-    this.table = table;
-    cursor = table.createCursor();
+    super(table);
     this.settings = settings;
   }
 
@@ -113,7 +114,7 @@ final class FillTotals {
 
   /** Returns false if {@code event} has another symbol or direction than the selected order. */
   boolean matchesInstrument(PlannedRequest event) {
-    int stored = (int) cursor.getValue(ORIGIN);
+    int stored = (int) getValue(ORIGIN);
     int tag = encodeInstrumentTag(Instruments.toRowKey(event), event.getSideCode());
     return matchesPart(stored & SYMBOL_MASK, tag & SYMBOL_MASK)
         && matchesPart(stored & DIRECTION_MASK, tag & DIRECTION_MASK);
@@ -121,9 +122,10 @@ final class FillTotals {
 
   /** {@code rowKey} is from {@link OrderRows#toRowKey}. */
   void selectOrder(long rowKey, int keyLow, int epochDay) {
-    newRow[KEY_HIGH] = rowKey;
-    newRow[KEY_LOW_AND_DAY] = (Integer.toUnsignedLong(keyLow) << Short.SIZE) | epochDay;
-    cursor.moveTo(table.findRow(rowKey, newRow[KEY_LOW_AND_DAY]));
+    selectedKey = rowKey;
+    selectedSecondKey = (Integer.toUnsignedLong(keyLow) << Short.SIZE) | epochDay;
+    selectedHash = table.hashKey(rowKey);
+    moveTo(table.findHashedRow(selectedHash, rowKey, selectedSecondKey));
   }
 
   /** Loads the groups from which the next {@code count} new rows would evict a key. */
@@ -133,57 +135,61 @@ final class FillTotals {
         : table.loadGroupsOfRows((int) settings.evictionOrdinal.get(), count);
   }
 
-  /** Replaces any totals of the selected order, which can only be of fills that preceded it. */
-  void storeTotals(Origin origin, int instrumentTag, long quantity, long value, long sequence) {
-    if (!cursor.isAbsent()) {
-      table.removeRow(cursor.getRow());
-    } else if (table.size() >= settings.getMaxFillTotals()) {
-      evictOldestRow();
+  /**
+   * Replaces any totals of the selected order, which can only be of fills that preceded it.
+   *
+   * @param flags may have {@link #IS_REPLACE_NAME} and a result of {@link #encodeInstrumentTag}
+   */
+  void storeTotals(Origin origin, int flags, long quantity, long value, long sequence) {
+    if (!isAbsent()) {
+      beginChange();
+    } else if (table.size() < settings.getMaxFillTotals()) {
+      beginInsertion(selectedHash);
+    } else {
+      moveToOldestRow();
+      beginKeyChange(selectedHash);
     }
-    newRow[QUANTITY] = quantity;
-    newRow[VALUE] = value;
-    newRow[SEQUENCE] = sequence;
-    newRow[ORIGIN] = origin.code | instrumentTag;
-    cursor.moveTo(table.insertRow(newRow));
+    endChange(
+        writeValue(KEY_HIGH, selectedKey)
+            + writeValue(KEY_LOW_AND_DAY, selectedSecondKey)
+            + writeValue(QUANTITY, quantity)
+            + writeValue(VALUE, value)
+            + writeValue(SEQUENCE, sequence)
+            + writeValue(ORIGIN, origin.code | flags));
     settings.dayFillTotalCount.add(1);
   }
 
   void addLateFill(PlannedRequest fill, long sequence) {
-    if (cursor.isAbsent()) {
+    if (isAbsent()) {
       storeTotals(Origin.LATE_FILL, 0, 0, 0, sequence);
     }
-    cursor.setValue(QUANTITY, addQuantity(getQuantity(), fill.getQuantity()));
-    cursor.setValue(VALUE, addValue(getValue(), fill));
+    setValue(QUANTITY, addQuantity(getQuantity(), fill.getQuantity()));
+    setValue(VALUE, addValue(getValue(), fill));
     copyToOtherNames();
   }
 
   void subtractBust(PlannedRequest bust) {
-    if (!cursor.isAbsent()) {
-      cursor.setValue(QUANTITY, subtractQuantity(getQuantity(), bust.getQuantity()));
-      cursor.setValue(VALUE, getQuantity() == 0 ? 0 : subtractValue(getValue(), bust));
+    if (!isAbsent()) {
+      setValue(QUANTITY, subtractQuantity(getQuantity(), bust.getQuantity()));
+      setValue(VALUE, getQuantity() == 0 ? 0 : subtractValue(getValue(), bust));
       copyToOtherNames();
     }
   }
 
   /** Returns whether the getters cover exactly the fills of the order at {@code orderSequence}. */
   boolean isComplete(long orderSequence) {
-    if (!cursor.isAbsent() && cursor.getValue(SEQUENCE) < orderSequence) {
+    if (!isAbsent() && getValue(SEQUENCE) < orderSequence) {
       return false;
     }
     return !hasOrigin(Origin.LATE_FILL) || orderSequence > settings.evictedSequence.get();
   }
 
   boolean hasOrigin(Origin origin) {
-    return (cursor.getValue(ORIGIN) & ORIGIN_MASK) == origin.code;
+    return (getValue(ORIGIN) & ORIGIN_MASK) == origin.code;
   }
 
   boolean isReplaceName() {
-    return (cursor.getValue(ORIGIN) & IS_REPLACE_NAME) != 0;
-  }
-
-  /** Follows {@link #storeTotals}. */
-  void markReplaceName() {
-    cursor.addToValue(ORIGIN, IS_REPLACE_NAME);
+    return (getValue(ORIGIN) & IS_REPLACE_NAME) != 0;
   }
 
   /**
@@ -192,7 +198,7 @@ final class FillTotals {
    * @param otherRow is that of another name of the order, or {@link LongTable#ABSENT}
    */
   int linkName(int otherRow) {
-    int row = cursor.getRow();
+    int row = getRow();
     if (otherRow != ABSENT) {
       int nextRow = getNextRow(otherRow);
       setNextRow(otherRow, row);
@@ -202,16 +208,16 @@ final class FillTotals {
   }
 
   long getQuantity() {
-    return cursor.getValue(QUANTITY);
+    return getValue(QUANTITY);
   }
 
   long getValue() {
-    return cursor.getValue(VALUE);
+    return getValue(VALUE);
   }
 
   /** Does nothing if a row of the list was reused, since the list then does not return. */
   private void copyToOtherNames() {
-    int firstRow = cursor.getRow();
+    int firstRow = getRow();
     int row = getNextRow(firstRow);
     for (int i = 1; i < MAX_NAME_COUNT && row != firstRow; i++) {
       row = getNextRow(row);
@@ -219,9 +225,9 @@ final class FillTotals {
     if (row == firstRow) {
       long quantity = getQuantity();
       long value = getValue();
-      while (cursor.moveTo(getNextRow(cursor.getRow())).getRow() != firstRow) {
-        cursor.setValue(QUANTITY, quantity);
-        cursor.setValue(VALUE, value);
+      while (moveTo(getNextRow(getRow())).getRow() != firstRow) {
+        setValue(QUANTITY, quantity);
+        setValue(VALUE, value);
       }
     }
   }
@@ -232,8 +238,8 @@ final class FillTotals {
   }
 
   private void setNextRow(int row, int nextRow) {
-    int origin = (int) cursor.moveTo(row).getValue(ORIGIN);
-    cursor.setValue(ORIGIN, ((nextRow + 1L) << Integer.SIZE) | origin);
+    int origin = (int) moveTo(row).getValue(ORIGIN);
+    setValue(ORIGIN, ((nextRow + 1L) << Integer.SIZE) | origin);
   }
 
   private static boolean matchesPart(int first, int second) {
@@ -248,12 +254,11 @@ final class FillTotals {
     return result == Decimals.INVALID ? UNKNOWN : result;
   }
 
-  /** Each removal precedes an insertion, which takes the same row, so no row is vacant. */
-  private void evictOldestRow() {
-    int row = (int) (settings.evictionOrdinal.get() % table.getRowCount());
-    settings.evictedSequence.set(
-        Math.max(settings.evictedSequence.get(), table.getValue(row, SEQUENCE)));
-    settings.evictionOrdinal.set(row + 1L);
-    table.removeRow(row);
+  /** Records the eviction of that row. No row is vacant. */
+  private void moveToOldestRow() {
+    int ordinal = (int) settings.evictionOrdinal.get();
+    moveTo(ordinal < table.getRowCount() ? ordinal : 0);
+    settings.evictedSequence.set(Math.max(settings.evictedSequence.get(), getValue(SEQUENCE)));
+    settings.evictionOrdinal.set(getRow() + 1L);
   }
 }

@@ -36,10 +36,8 @@ final class Groups extends RowCursor {
   }
 
   Groups selectRow(int row) {
-    long sequence = moveTo(row).getValue(UPDATE_SEQUENCE);
-    if (sequence != expiry.getLatestEventSequence()) {
-      OPEN_VALUE.update(this, expiry, sequence);
-      setValue(UPDATE_SEQUENCE, expiry.getLatestEventSequence());
+    if (moveTo(row).getValue(UPDATE_SEQUENCE) != expiry.getLatestEventSequence()) {
+      updateSums();
     }
     return this;
   }
@@ -65,5 +63,10 @@ final class Groups extends RowCursor {
     } else {
       OPEN_VALUE.add(this, part, difference);
     }
+  }
+
+  private void updateSums() {
+    OPEN_VALUE.update(this, expiry, getValue(UPDATE_SEQUENCE));
+    setValue(UPDATE_SEQUENCE, expiry.getLatestEventSequence());
   }
 }

@@ -43,8 +43,10 @@ final class Instruments extends RowCursor {
 
   private final RiskSettings settings;
 
-  /** Starts with the key of the symbol that was selected by its text. */
-  private final long[] newRow = new long[COLUMN_COUNT];
+  // The key of the symbol that was selected by its text.
+  private long selectedKey;
+  private long selectedSecondWord;
+  private long selectedThirdWord;
 
   Instruments(LongTable table, RiskSettings settings) {
     super(table);
@@ -98,7 +100,11 @@ final class Instruments extends RowCursor {
 
   /** Returns the selected symbol's row, which it creates if needed. */
   int ensureRow() {
-    return isAbsent() ? moveTo(table.insertRow(newRow)).getRow() : getRow();
+    if (isAbsent()) {
+      insertKey(selectedKey, selectedSecondWord);
+      setValue(THIRD_WORD, selectedThirdWord);
+    }
+    return getRow();
   }
 
   /** Returns the code of the selected symbol, and keeps it valid until {@link #releaseCode}. */
@@ -202,19 +208,19 @@ final class Instruments extends RowCursor {
   }
 
   private void selectSymbol(long first, long second, long third) {
-    long[] key = newRow;
-    key[MIXED_FIRST_WORD] = toRowKey(first, second, third);
-    key[SECOND_WORD] = second;
-    key[THIRD_WORD] = third;
-    if (table.size() > 0) {
-      moveTo(table.findRow(key[MIXED_FIRST_WORD], second, third));
-    } else if (!isAbsent()) {
-      moveTo(ABSENT);
-    }
+    selectedKey = toRowKey(first, second, third);
+    selectedSecondWord = second;
+    selectedThirdWord = third;
+    moveTo(table.size() == 0 ? ABSENT : table.findRow(selectedKey, second, third));
   }
 
   private long getKeyColumn(int column) {
-    return isAbsent() ? newRow[column] : getValue(column);
+    if (!isAbsent()) {
+      return getValue(column);
+    }
+    return column == MIXED_FIRST_WORD
+        ? selectedKey
+        : column == SECOND_WORD ? selectedSecondWord : selectedThirdWord;
   }
 
   private static long hashSuffix(long second, long third) {

@@ -59,40 +59,28 @@ final class OpenOrders extends OrderRows {
     return table.hashKey(toRowKey(keyHigh));
   }
 
+  /** Returns whether an open order of the selected account has the name of {@code request}. */
   boolean selectOrder(PlannedRequest request) {
-    return selectOrder(
-        request.getKeyHigh(),
-        request.getKeyLow(),
-        request.keyHash,
-        request.orderRow,
-        request.sequence);
-  }
-
-  /** Like the other overloads, without a prefetch. */
-  boolean selectOrder(long keyHigh, int keyLow, long sequence) {
-    return selectOrder(keyHigh, keyLow, hashKey(keyHigh), ABSENT, sequence);
-  }
-
-  /**
-   * Returns whether an open order of the selected account has a name with this key.
-   *
-   * @param hash the result of {@link #hashKey}
-   * @param candidateRow is probably the order's row, or is {@link LongTable#ABSENT}
-   * @param sequence that of the record that is being applied
-   */
-  private boolean selectOrder(long keyHigh, int keyLow, int hash, int candidateRow, long sequence) {
-    keyHash = hash;
+    keyHash = request.keyHash;
     nameRow = ABSENT;
-    long rowKey = toRowKey(keyHigh);
-    long secondKey = toSecondKey(accounts.getRow(), keyLow);
-    if (candidateRow == ABSENT || !tryMoveToKey(candidateRow, rowKey, secondKey)) {
-      int row = table.findHashedRow(hash, rowKey, secondKey);
-      if (row == ABSENT) {
-        return replaces.getCount() > 0 && selectByReplace(rowKey, secondKey, sequence);
-      }
-      moveTo(row);
-    }
-    return keepIfOpen(sequence);
+    long rowKey = toRowKey(request.getKeyHigh());
+    long secondKey = toSecondKey(accounts.getRow(), request.getKeyLow());
+    return tryMoveToKey(request.orderRow, rowKey, secondKey)
+        ? keepIfOpen(request.sequence)
+        : searchOrder(rowKey, secondKey, request.sequence);
+  }
+
+  /** Like the other overload, without a prefetch. {@code sequence} is the current one. */
+  boolean selectOrder(long keyHigh, int keyLow, long sequence) {
+    keyHash = hashKey(keyHigh);
+    nameRow = ABSENT;
+    return searchOrder(toRowKey(keyHigh), toSecondKey(accounts.getRow(), keyLow), sequence);
+  }
+
+  /** Like {@link #selectOrder(PlannedRequest)}, but faster if the result is false. */
+  boolean isNameInUse(PlannedRequest order) {
+    return (table.mayHaveHash(order.keyHash) || replaces.mayHaveHash(order.keyHash))
+        && selectOrder(order);
   }
 
   /** Selects the open order under the cursor, and its account. */
@@ -182,27 +170,10 @@ final class OpenOrders extends OrderRows {
         : 0;
   }
 
-  /**
-   * Adds and selects an order of the selected account, which has a row. No open order has its name.
-   *
-   * @param symbol is from {@link Instruments#acquireCode}, or with {@link #IS_CASH} a position's
-   *     row
-   */
-  void addOrder(
-      int hash,
-      long keyHigh,
-      int keyLow,
-      int attributes,
-      long sequence,
-      long symbol,
-      long unitValue,
-      long quantity) {
-    keyHash = hash;
-    long secondKey = toSecondKey(accounts.getRow(), keyLow);
-    insertRow(
-        hash, toRowKey(keyHigh), secondKey, attributes, sequence, symbol, unitValue, quantity);
-    if ((attributes & IS_CASH) != 0) {
-      position.moveTo((int) symbol);
+  /** Must follow {@link #insertRow} for the selected account. No open order had the row's name. */
+  void openInsertedOrder() {
+    if (hasFlag(IS_CASH)) {
+      position.moveTo(getPositionRow());
       position.addToOrderCount(1);
     }
     addOrderToSums(1);
@@ -316,6 +287,12 @@ final class OpenOrders extends OrderRows {
     removeStaleOrder(sequence);
   }
 
+  private boolean searchOrder(long rowKey, long secondKey, long sequence) {
+    return moveTo(table.findHashedRow(keyHash, rowKey, secondKey)).isAbsent()
+        ? selectByReplace(rowKey, secondKey, sequence)
+        : keepIfOpen(sequence);
+  }
+
   private boolean selectByReplace(long rowKey, long secondKey, long sequence) {
     if (!replaces.selectKey(keyHash, rowKey, secondKey)) {
       return false;
@@ -365,7 +342,7 @@ final class OpenOrders extends OrderRows {
     if (hasFlag(AFFECTS_OTHER_SUMS)) {
       addToAllSums(sign);
     } else {
-      accounts.addToOpenOrders(sign, sign * computeReservedValue(getOpenQuantity(), 0), DAY);
+      accounts.addToDayOrders(sign, sign * computeReservedValue(getOpenQuantity(), 0));
     }
   }
 
@@ -388,8 +365,10 @@ final class OpenOrders extends OrderRows {
   }
 
   private void addToAccountSums(long countDifference, long valueDifference, int lifetime) {
-    accounts.addToOpenOrders(countDifference, valueDifference, lifetime);
-    if (lifetime != DAY) {
+    if (lifetime == DAY) {
+      accounts.addToDayOrders(countDifference, valueDifference);
+    } else {
+      accounts.addToLastingOrders(countDifference, valueDifference, lifetime);
       (lifetime == EARLY ? settings.earlyOrderCount : settings.gtcOrderCount).add(countDifference);
     }
   }
@@ -444,8 +423,8 @@ final class OpenOrders extends OrderRows {
   private void removeName(int row, Origin origin, int instrumentTag, long sequence) {
     Replaces name = replaces.selectRow(row);
     fills.selectOrder(name.getRowKey(), name.getKeyLow(), name.getEpochDay());
-    fills.storeTotals(origin, instrumentTag, getFilledQuantity(), getFilledValue(), sequence);
-    fills.markReplaceName();
+    int flags = instrumentTag | FillTotals.IS_REPLACE_NAME;
+    fills.storeTotals(origin, flags, getFilledQuantity(), getFilledValue(), sequence);
     name.removeSelectedRow();
   }
 

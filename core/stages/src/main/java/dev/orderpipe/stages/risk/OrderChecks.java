@@ -151,7 +151,7 @@ final class OrderChecks {
     if (!instruments.hasFreshPrice(nowMicros, controls.getMaxPriceAgeMicros())) {
       return Reason.NO_REFERENCE_PRICE;
     }
-    long collar = controls.getOrderLimit(COLLAR_BASIS_POINTS);
+    long collar = controls.getCollarBasisPoints();
     long factorMillionths =
         (BASIS_POINTS_PER_UNIT + collar) * (Decimals.MILLIONTHS_PER_SHARE / BASIS_POINTS_PER_UNIT);
     unitValue =
@@ -165,22 +165,22 @@ final class OrderChecks {
     if (!OpenOrders.isBuy(sideCode) && Prices.compare(reference, limit) > 0) {
       unitValue = reference;
     }
-    long collar = controls.getOrderLimit(COLLAR_BASIS_POINTS);
+    long collar = controls.getCollarBasisPoints();
     return reference == 0 || collar == 0 || isWithinCollar(limit, reference, collar)
         ? Reason.OK
         : Reason.PRICE_COLLAR;
   }
 
   private Reason checkLimits(PlannedRequest request, int sideCode) {
-    long maxQuantity = controls.getOrderLimit(MAX_QUANTITY);
+    long maxQuantity = controls.getMaxQuantity();
     if (maxQuantity != 0 && Quantities.compare(request.getQuantity(), maxQuantity) > 0) {
       return Reason.QUANTITY_LIMIT;
     }
-    long maxValue = controls.getOrderLimit(MAX_VALUE);
+    long maxValue = controls.getMaxValue();
     if (maxValue != 0 && value > maxValue) {
       return Reason.VALUE_LIMIT;
     }
-    long maxDuplicates = controls.getOrderLimit(MAX_DUPLICATES);
+    long maxDuplicates = controls.getMaxDuplicates();
     hasDuplicateLimit = maxDuplicates != 0;
     if (hasDuplicateLimit && countDuplicates(request, sideCode) >= maxDuplicates) {
       return Reason.DUPLICATE_ORDER;
@@ -197,6 +197,14 @@ final class OrderChecks {
   }
 
   private static boolean isWithinCollar(long limit, long reference, long collar) {
+    // A collar has 15 bits, so these products fit.
+    return (limit | reference) >>> (Long.SIZE - Short.SIZE) == 0
+        ? Math.abs(limit - reference) * BASIS_POINTS_PER_UNIT <= reference * collar
+        : isLargePriceWithinCollar(limit, reference, collar);
+  }
+
+  /** Is also for fractional prices. */
+  private static boolean isLargePriceWithinCollar(long limit, long reference, long collar) {
     if ((limit | reference) < 0) {
       // A price whose millionths do not fit is far from any fractional one.
       limit = Prices.toMillionths(limit);

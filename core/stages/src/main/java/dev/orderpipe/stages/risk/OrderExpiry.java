@@ -28,6 +28,7 @@ final class OrderExpiry {
   /** No threshold exceeds that of the day orders. */
   private long highestCloseSequence;
 
+  private long highestRecallSequence;
   private long latestEventSequence;
 
   OrderExpiry(RiskSettings settings) {
@@ -85,13 +86,14 @@ final class OrderExpiry {
   }
 
   boolean isRecalledAfter(long sequence, int lifetime) {
-    return sequence < settings.recallSequences[lifetime].get();
+    return sequence < highestRecallSequence && sequence < settings.recallSequences[lifetime].get();
   }
 
   private void readSettings() {
     currentDay = settings.currentDay.get();
     daySequence = settings.daySequence.get();
     highestCloseSequence = settings.closeSequences[DAY].get();
+    highestRecallSequence = settings.recallSequences[DAY].get();
     latestEventSequence = Math.max(daySequence, highestCloseSequence);
   }
 }

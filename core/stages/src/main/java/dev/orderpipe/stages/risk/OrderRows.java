@@ -39,8 +39,9 @@ class OrderRows extends RowCursor {
   /** The sum of quantity times price, in the form of a price, and without the multiplier. */
   private static final int FILLED_VALUE = 8;
 
-  // These two are 0, and are not read, without HAS_DETAILS.
-  private static final int LIMIT_PRICE = 9;
+  /** The limit less the unit value, which may wrap around. It is 0 for most orders. */
+  private static final int LIMIT_OFFSET = 9;
+
   private static final int CLIENT_HASH = 10;
   static final int COLUMN_COUNT = 11;
 
@@ -48,7 +49,6 @@ class OrderRows extends RowCursor {
   private static final int LIFETIME_SHIFT = 18;
   private static final int FIELD_MASK = 3;
   private static final int REPLACE_SHIFT = 32;
-  private static final int HAS_DETAILS = 1 << 20;
   static final int IS_NOTIONAL = 1 << 21;
   static final int IS_MARKET = 1 << 22;
   static final int IS_IOC = 1 << 23;
@@ -188,11 +188,11 @@ class OrderRows extends RowCursor {
 
   /** Returns 0 for a market order. */
   final long getLimitPrice() {
-    return getValue(hasFlag(HAS_DETAILS) ? LIMIT_PRICE : UNIT_VALUE);
+    return getValue(UNIT_VALUE) + getValue(LIMIT_OFFSET);
   }
 
   final long getClientHash() {
-    return hasFlag(HAS_DETAILS) ? getValue(CLIENT_HASH) : 0;
+    return getValue(CLIENT_HASH);
   }
 
   final long getOpenQuantity() {
@@ -212,41 +212,15 @@ class OrderRows extends RowCursor {
   }
 
   final void setFillTotals(long quantity, long value) {
-    setValue(FILLED_QUANTITY, quantity);
-    setValue(FILLED_VALUE, quantity == 0 ? 0 : value);
+    beginChange();
+    endChange(
+        writeValue(FILLED_QUANTITY, quantity) + writeValue(FILLED_VALUE, quantity == 0 ? 0 : value));
   }
 
   /** Returns 1 if its closing stores fill totals, and else 0, without a branch to mispredict. */
   final int countHistory() {
     long bits = getFilledQuantity() | (getValue(ATTRIBUTES) >>> REPLACE_SHIFT);
     return (int) ((bits | -bits) >>> (Long.SIZE - 1));
-  }
-
-  /** Returns whether the key has no row, and the table has fewer than {@code maxSize}. */
-  final boolean canInsertKey(int hash, long rowKey, long secondKey, long maxSize) {
-    LongTable rows = table;
-    return rows.size() < maxSize && rows.findHashedRow(hash, rowKey, secondKey) == ABSENT;
-  }
-
-  /**
-   * Returns whether the candidate row of {@code cancel} has its key and date, any side and symbol
-   * of it, and nothing else but whole numbers: no flag, fill, replace or long symbol.
-   */
-  final boolean tryMoveToPlainRow(PlannedRequest cancel) {
-    moveTo(cancel.orderRow);
-    long row = address;
-    int sideCode = cancel.getSideCode() == 0 ? getSideCode() : cancel.getSideCode();
-    long symbol = getValue(row, SYMBOL);
-    long differences =
-        (getValue(row, KEY_HIGH) ^ toRowKey(cancel.getKeyHigh()))
-            | (getValue(row, SECOND_KEY) ^ toSecondKey(cancel.accountRow, cancel.getKeyLow()))
-            | (getValue(row, ATTRIBUTES)
-                ^ encodeAttributes(cancel.getEpochDay(), sideCode, OrderExpiry.DAY))
-            | getValue(row, FILLED_QUANTITY);
-    return differences == 0
-        && (symbol | getValue(row, UNIT_VALUE) | getValue(row, OPEN_QUANTITY)) >= 0
-        && (cancel.getSymbolLength() == 0
-            || (cancel.getSymbolLength() <= Long.BYTES && cancel.getSymbolWord(0) == symbol));
   }
 
   protected final boolean tryMoveToKey(int row, long rowKey, long secondKey) {
@@ -265,20 +239,8 @@ class OrderRows extends RowCursor {
   }
 
   protected final void setPrices(long limitPrice, long unitValue) {
-    setValue(UNIT_VALUE, unitValue);
-    setDetails(limitPrice, getClientHash());
-  }
-
-  /** Must follow {@link #insertRow} unless the limit is the unit value, and there is no client. */
-  protected final void setDetails(long limitPrice, long clientHash) {
-    long row = address;
-    recordChange(
-        weighValue(ATTRIBUTES, ~getValue(row, ATTRIBUTES) & HAS_DETAILS)
-            + weighValue(LIMIT_PRICE, limitPrice - getValue(row, LIMIT_PRICE))
-            + weighValue(CLIENT_HASH, clientHash - getValue(row, CLIENT_HASH)));
-    putValue(row, ATTRIBUTES, getValue(row, ATTRIBUTES) | HAS_DETAILS);
-    putValue(row, LIMIT_PRICE, limitPrice);
-    putValue(row, CLIENT_HASH, clientHash);
+    beginChange();
+    endChange(writeValue(UNIT_VALUE, unitValue) + writeValue(LIMIT_OFFSET, limitPrice - unitValue));
   }
 
   /** Adds and selects a row. {@code hash} is that of {@code rowKey}. */
@@ -290,48 +252,34 @@ class OrderRows extends RowCursor {
       long sequence,
       long symbol,
       long unitValue,
-      long quantity) {
+      long quantity,
+      long limitPrice,
+      long clientHash) {
     // A loop over the columns, as in LongTable, takes three times the instructions.
-    allocateRow(
-        hash,
-        weighValue(KEY_HIGH, rowKey)
-            + weighValue(SECOND_KEY, secondKey)
-            + weighValue(ATTRIBUTES, attributes)
-            + weighValue(SEQUENCE, sequence)
-            + weighValue(SYMBOL, symbol)
-            + weighValue(UNIT_VALUE, unitValue)
-            + weighValue(OPEN_QUANTITY, quantity));
-    long row = address;
-    putValue(row, KEY_HIGH, rowKey);
-    putValue(row, SECOND_KEY, secondKey);
-    putValue(row, ATTRIBUTES, attributes);
-    putValue(row, SEQUENCE, sequence);
-    putValue(row, SYMBOL, symbol);
-    putValue(row, UNIT_VALUE, unitValue);
-    putValue(row, OPEN_QUANTITY, quantity);
+    beginInsertion(hash);
+    endChange(
+        writeValue(KEY_HIGH, rowKey)
+            + writeValue(SECOND_KEY, secondKey)
+            + writeValue(ATTRIBUTES, attributes)
+            + writeValue(SEQUENCE, sequence)
+            + writeValue(SYMBOL, symbol)
+            + writeValue(UNIT_VALUE, unitValue)
+            + writeValue(OPEN_QUANTITY, quantity)
+            + writeValue(LIMIT_OFFSET, limitPrice - unitValue)
+            + writeValue(CLIENT_HASH, clientHash));
     owners.setOwner(getRow(), (int) (secondKey >>> Integer.SIZE));
   }
 
   /** Removes the selected row, whose fill totals are 0. {@code hash} is that of its key. */
   final void deleteRow(int hash) {
-    if (hasFlag(HAS_DETAILS)) {
-      setDetails(0, 0);
-    }
-    long row = address;
-    long weightedSum =
-        weighValue(KEY_HIGH, getValue(row, KEY_HIGH))
-            + weighValue(SECOND_KEY, getValue(row, SECOND_KEY))
-            + weighValue(ATTRIBUTES, getValue(row, ATTRIBUTES))
-            + weighValue(SEQUENCE, getValue(row, SEQUENCE))
-            + weighValue(SYMBOL, getValue(row, SYMBOL))
-            + weighValue(UNIT_VALUE, getValue(row, UNIT_VALUE))
-            + weighValue(OPEN_QUANTITY, getValue(row, OPEN_QUANTITY));
-    releaseRow(hash, weightedSum);
-    putValue(row, KEY_HIGH, 0);
-    putValue(row, ATTRIBUTES, 0);
-    putValue(row, SEQUENCE, 0);
-    putValue(row, SYMBOL, 0);
-    putValue(row, UNIT_VALUE, 0);
-    putValue(row, OPEN_QUANTITY, 0);
+    endChange(
+        beginRemoval(hash)
+            + writeValue(ATTRIBUTES, 0)
+            + writeValue(SEQUENCE, 0)
+            + writeValue(SYMBOL, 0)
+            + writeValue(UNIT_VALUE, 0)
+            + writeValue(OPEN_QUANTITY, 0)
+            + writeValue(LIMIT_OFFSET, 0)
+            + writeValue(CLIENT_HASH, 0));
   }
 }

@@ -51,7 +51,7 @@ final class OrderRules {
   }
 
   Reason decideOrder(PlannedRequest order) {
-    if (orders.selectOrder(order)) {
+    if (orders.isNameInUse(order)) {
       return Reason.ID_IN_USE;
     }
     instruments.selectSymbol(order);
@@ -131,7 +131,9 @@ final class OrderRules {
     if (reason != Reason.OK) {
       return reason;
     }
-    position.selectPosition(isShort, order.positionRow);
+    if (!isCovering) {
+      position.selectPosition(isShort, order.positionRow);
+    }
     long unitValue = claimsPosition ? computeClaimingUnitValue() : checks.getUnitValue();
     reason = checkIncrease(claimsPosition ? millionths : 0, order.getQuantity(), unitValue, 0);
     if (reason != Reason.OK) {
@@ -149,8 +151,7 @@ final class OrderRules {
   }
 
   private boolean selectCoveredPosition(long millionths) {
-    position.selectPosition(/* isShort= */ true, ABSENT);
-    return millionths > 0 && millionths <= position.getUnclaimedQuantity();
+    return position.selectShortPosition(ABSENT) && millionths > 0 && millionths <= position.getUnclaimedQuantity();
   }
 
   /** Returns what a sell or a covering buy of the selected position reserves per share. */
@@ -181,6 +182,7 @@ final class OrderRules {
     return checks.checkExposure(OrderValues.multiplyUp(quantity, unitValue, 1) - reservedValue);
   }
 
+  /** {@code symbol} is from {@link Instruments#acquireCode}, or with {@code IS_CASH} a position. */
   private Reason addOrder(PlannedRequest order, int flags, long symbol, long unitValue) {
     boolean isGtc = false;
     if (order.getVariant() != 0) {
@@ -191,19 +193,19 @@ final class OrderRules {
     }
     int day = order.getEpochDay();
     OpenOrders rows = orders;
-    rows.addOrder(
+    rows.insertRow(
         order.keyHash,
-        order.getKeyHigh(),
-        order.getKeyLow(),
+        OrderRows.toRowKey(order.getKeyHigh()),
+        OrderRows.toSecondKey(accounts.getRow(), order.getKeyLow()),
         OrderRows.encodeAttributes(day, order.getSideCode(), expiry.selectLifetime(day, isGtc))
             | flags,
         order.sequence,
         symbol,
         unitValue,
-        order.getQuantity());
-    if (order.getPriceOrAmount() != unitValue || order.getClientHash() != 0) {
-      rows.setDetails(order.getPriceOrAmount(), order.getClientHash());
-    }
+        order.getQuantity(),
+        order.getPriceOrAmount(),
+        order.getClientHash());
+    rows.openInsertedOrder();
     checks.countOrder();
     return Reason.OK;
   }

@@ -61,23 +61,26 @@ final class Positions extends RowCursor {
    * @param candidateRow may be its row, or is {@link LongTable#ABSENT}
    */
   void selectPosition(boolean isShort, int candidateRow) {
-    long key = toRowKey(accounts.getRow(), instruments.getRow(), isShort);
-    if (instruments.isAbsent() || (isShort && !accounts.hasShorted())) {
-      moveTo(ABSENT);
+    if (isShort) {
+      selectShortPosition(candidateRow);
     } else {
-      selectRow(table.getValue(candidateRow, KEY) == key ? candidateRow : table.findRow(key));
+      selectKey(toRowKey(accounts.getRow(), instruments.getRow(), false), candidateRow);
     }
   }
 
-  void selectRow(int row) {
-    long sequence = moveTo(row).getValue(UPDATE_SEQUENCE);
-    if (getValue(TOTAL_CLAIM) != 0 && sequence != accounts.getLatestEventSequence()) {
-      if (sequence < accounts.getCloseSequence()) {
-        CLAIM.clear(this);
-      }
-      CLAIM.update(this, expiry, sequence);
-      setValue(UPDATE_SEQUENCE, accounts.getLatestEventSequence());
+  /** Like {@link #selectPosition}. Returns whether the position has a row. */
+  boolean selectShortPosition(int candidateRow) {
+    if (accounts.hasShorted()) {
+      selectKey(toRowKey(accounts.getRow(), instruments.getRow(), true), candidateRow);
+    } else {
+      moveTo(ABSENT);
     }
+    return !isAbsent();
+  }
+
+  void selectRow(int row) {
+    moveTo(row);
+    updateClaimIfNeeded();
   }
 
   /** Returns whether the selected position and its symbol have their rows, or can get them. */
@@ -161,11 +164,15 @@ final class Positions extends RowCursor {
     return (int) (getValue(LINKS) >>> Integer.SIZE) - 1;
   }
 
+  /** Follows {@link #selectRow}. */
   void addToClaim(int lifetime, long difference) {
-    if (getClaim() == 0) {
-      setValue(UPDATE_SEQUENCE, accounts.getLatestEventSequence());
+    beginChange();
+    endChange(
+        writeValue(UPDATE_SEQUENCE, accounts.getLatestEventSequence())
+            + writeSum(TOTAL_CLAIM, difference));
+    if (lifetime != OrderExpiry.DAY) {
+      CLAIM.addToPart(this, lifetime, difference);
     }
-    CLAIM.add(this, lifetime, difference);
     Invariants.check(getClaim() >= 0, "a claim is not negative", getClaim(), difference);
   }
 
@@ -192,12 +199,46 @@ final class Positions extends RowCursor {
     removeIfUnused();
   }
 
+  /** The key of a symbol without a row is that of no position. */
+  private void selectKey(long key, int candidateRow) {
+    if (moveTo(candidateRow).getValue(KEY) != key) {
+      moveTo(table.findRow(key));
+    }
+    updateClaimIfNeeded();
+  }
+
+  private void updateClaimIfNeeded() {
+    // Either condition alone would be mispredicted.
+    if (((getValue(UPDATE_SEQUENCE) - accounts.getLatestEventSequence()) & -getClaim()) < 0) {
+      updateClaim();
+    }
+  }
+
+  private void updateClaim() {
+    long sequence = getValue(UPDATE_SEQUENCE);
+    if (sequence < accounts.getCloseSequence()) {
+      CLAIM.clear(this);
+    }
+    CLAIM.update(this, expiry, sequence);
+    setValue(UPDATE_SEQUENCE, accounts.getLatestEventSequence());
+  }
+
   private void removeIfUnused() {
     if ((getQuantity() | getOrderCount()) == 0) {
-      int instrumentRow = getInstrumentRow();
-      table.removeRow(getRow());
-      instruments.addReferences(instrumentRow, -1);
+      removeRow();
     }
+  }
+
+  /** A row without a quantity has no links and no collateral, but may have stale claims. */
+  private void removeRow() {
+    int instrumentRow = getInstrumentRow();
+    endChange(
+        beginRemoval(table.hashKey(getValue(KEY)))
+            + writeValue(TOTAL_CLAIM, 0)
+            + writeValue(UPDATE_SEQUENCE, 0)
+            + writeValue(CLAIM.earlyColumn(), 0)
+            + writeValue(CLAIM.gtcColumn(), 0));
+    instruments.addReferences(instrumentRow, -1);
   }
 
   private void linkRow() {

@@ -16,11 +16,14 @@ record RateWindow(int startColumn, int countColumn) {
     row.setValue(countColumn, 0);
   }
 
+  /** Returns the weighted difference of {@link RowCursor#writeValue}. */
+  long writeFirstOrder(RowCursor row, long nowMicros) {
+    return row.writeValue(startColumn, nowMicros) + row.writeValue(countColumn, 1);
+  }
+
   void countOrder(RowCursor row, long nowMicros) {
-    long count = getCount(row, nowMicros);
-    if (count == 0) {
-      row.setValue(startColumn, nowMicros);
-    }
-    row.setValue(countColumn, count + 1);
+    row.beginChange();
+    row.endChange(
+        getCount(row, nowMicros) == 0 ? writeFirstOrder(row, nowMicros) : row.writeSum(countColumn, 1));
   }
 }

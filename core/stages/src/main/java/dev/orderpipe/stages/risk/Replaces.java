@@ -31,7 +31,6 @@ final class Replaces extends RowCursor {
   static final int COLUMN_COUNT = 9;
 
   private final RiskSettings settings;
-  private final long[] newRow = new long[COLUMN_COUNT];
 
   Replaces(LongTable table, RiskSettings settings) {
     super(table);
@@ -46,6 +45,11 @@ final class Replaces extends RowCursor {
     return table.size() < settings.getMaxReplaces();
   }
 
+  boolean mayHaveHash(int hash) {
+    LongTable rows = table;
+    return rows.size() > 0 && rows.mayHaveHash(hash);
+  }
+
   /** {@code hash} is that of {@code rowKey}, which is equal in all tables. */
   boolean selectKey(int hash, long rowKey, long secondKey) {
     return !moveTo(table.findHashedRow(hash, rowKey, secondKey)).isAbsent();
@@ -53,21 +57,26 @@ final class Replaces extends RowCursor {
 
   /** Adds and selects the pending {@code replace} of {@code order}. */
   void addReplace(PlannedRequest replace, OrderRows order, long openQuantity, long unitValue) {
-    newRow[KEY_HIGH] = OrderRows.toRowKey(replace.getOwnKeyHigh());
-    newRow[SECOND_KEY] = OrderRows.toSecondKey(order.getAccountRow(), replace.getOwnKeyLow());
-    newRow[ORDER_KEY_HIGH] = order.getRowKey();
-    newRow[DAY_AND_ORDER_KEY_LOW] =
+    long rowKey = OrderRows.toRowKey(replace.getOwnKeyHigh());
+    long secondKey = OrderRows.toSecondKey(order.getAccountRow(), replace.getOwnKeyLow());
+    long dayAndKeyLow =
         ((long) replace.getOwnEpochDay() << Integer.SIZE)
             | Integer.toUnsignedLong(order.getKeyLow());
-    newRow[PREVIOUS_ROW] = order.getReplaceRow() + 1L;
-    newRow[OPEN_QUANTITY] = openQuantity;
-    newRow[UNIT_VALUE] = unitValue;
-    newRow[LIMIT_PRICE] = replace.getPriceOrAmount();
-    newRow[SMALLER_QUANTITY] =
+    long smallerQuantity =
         Quantities.compare(openQuantity, order.getOpenQuantity()) <= 0
             ? replace.getQuantity()
             : Decimals.addQuantities(order.getOpenQuantity(), order.getFilledQuantity());
-    moveTo(table.insertRow(newRow));
+    beginInsertion(table.hashKey(rowKey));
+    endChange(
+        writeValue(KEY_HIGH, rowKey)
+            + writeValue(SECOND_KEY, secondKey)
+            + writeValue(ORDER_KEY_HIGH, order.getRowKey())
+            + writeValue(DAY_AND_ORDER_KEY_LOW, dayAndKeyLow)
+            + writeValue(PREVIOUS_ROW, order.getReplaceRow() + 1L)
+            + writeValue(OPEN_QUANTITY, openQuantity)
+            + writeValue(UNIT_VALUE, unitValue)
+            + writeValue(LIMIT_PRICE, replace.getPriceOrAmount())
+            + writeValue(SMALLER_QUANTITY, smallerQuantity));
   }
 
   Replaces selectRow(int row) {
@@ -76,7 +85,15 @@ final class Replaces extends RowCursor {
   }
 
   void removeSelectedRow() {
-    table.removeRow(getRow());
+    endChange(
+        beginRemoval(table.hashKey(getRowKey()))
+            + writeValue(ORDER_KEY_HIGH, 0)
+            + writeValue(DAY_AND_ORDER_KEY_LOW, 0)
+            + writeValue(PREVIOUS_ROW, 0)
+            + writeValue(OPEN_QUANTITY, 0)
+            + writeValue(UNIT_VALUE, 0)
+            + writeValue(LIMIT_PRICE, 0)
+            + writeValue(SMALLER_QUANTITY, 0));
   }
 
   long getRowKey() {

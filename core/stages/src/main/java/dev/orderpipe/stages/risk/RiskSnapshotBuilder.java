@@ -108,7 +108,7 @@ public final class RiskSnapshotBuilder {
     state.fills.selectOrder(OrderRows.toRowKey(keyHigh), keyLow, 0);
     state.fills.storeTotals(
         isFilled ? Origin.FILLED_ORDER : Origin.CANCELLED_OR_EXPIRED_ORDER,
-        /* instrumentTag= */ 0,
+        /* flags= */ 0,
         quantity,
         value,
         firstFillSequence);
@@ -158,8 +158,18 @@ public final class RiskSnapshotBuilder {
       long symbolCode,
       long price,
       long quantity) {
-    int hash = state.orders.hashKey(keyHigh);
-    state.orders.addOrder(hash, keyHigh, keyLow, attributes, sequence, symbolCode, price, quantity);
+    state.orders.insertRow(
+        state.orders.hashKey(keyHigh),
+        OrderRows.toRowKey(keyHigh),
+        OrderRows.toSecondKey(state.accounts.getRow(), keyLow),
+        attributes,
+        sequence,
+        symbolCode,
+        price,
+        quantity,
+        price,
+        /* clientHash= */ 0);
+    state.orders.openInsertedOrder();
   }
 
   private void addFillTotals(long quantity, long value) {

@@ -42,7 +42,6 @@ public final class RiskStateMachine implements StateMachine {
   private final RiskState state;
   private final RequestPlanner planner;
   private final OrderChecks checks;
-  private final PlainOrderPath plainPath;
   private final OrderRules orderRules;
   private final VenueRules venueRules;
   private final Ledger ledger;
@@ -52,7 +51,6 @@ public final class RiskStateMachine implements StateMachine {
   private final RiskQueries queries;
   private final RiskAlerts alerts;
   private final RiskGauges gauges;
-  private boolean usesPlainPath = true;
   private boolean hasNewBatch;
   private boolean hasStaleGauges = true;
   private int recordsSinceSpareCheck = SPARE_CHECK_INTERVAL;
@@ -64,7 +62,6 @@ public final class RiskStateMachine implements StateMachine {
     planner = new RequestPlanner(state, tableSet.createLongArray());
     checks = new OrderChecks(state);
     orderRules = new OrderRules(state, checks);
-    plainPath = new PlainOrderPath(state);
     venueRules = new VenueRules(state);
     ledger = new Ledger(state);
     sweeper = new OrderSweeper(tables.orders(), tables.accounts(), state.orders, state.settings);
@@ -115,11 +112,6 @@ public final class RiskStateMachine implements StateMachine {
     return tableSet.computeResidentBytes();
   }
 
-  /** For a test that compares both paths. */
-  void disablePlainPath() {
-    usesPlainPath = false;
-  }
-
   @Override
   public boolean prepareBatch(BatchReader batch) throws InsufficientMemoryException {
     return tableSet.tryReserveMemory();
@@ -140,20 +132,13 @@ public final class RiskStateMachine implements StateMachine {
       BatchReader input, BatchWriter output, long[] stateHashes, int start, int count) {
     // Each load of a reference from a field costs a collector barrier and a null check.
     PlannedRequest[] requests = planner.getRequests();
-    PlainOrderPath shortcut = plainPath;
     TableSet tables = tableSet;
-    boolean mayBePlain = usesPlainPath && shortcut.prepare();
     for (int i = 0; i < count; i++) {
       PlannedRequest request = requests[i];
       if (request.isFirstInRun) {
         beginRun(input, request, output);
       }
-      if (mayBePlain && shortcut.tryAccept(request)) {
-        appendDecision(Reason.OK, request, output);
-      } else {
-        applyRecord(input, request, output);
-        mayBePlain = mayBePlain && shortcut.prepare();
-      }
+      applyRecord(input, request, output);
       long sequence = request.sequence;
       if ((sequence & (OrderSweeper.STEP_INTERVAL - 1)) == 0) {
         sweeper.runStep(sequence);

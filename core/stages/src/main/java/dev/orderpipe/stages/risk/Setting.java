@@ -3,37 +3,32 @@ package dev.orderpipe.stages.risk;
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowCursor;
 
-/** One scalar of the risk stage's state: a row of a table, and a copy for reading. Initially 0. */
-final class Setting {
+/** One scalar of the risk stage's state, as a cursor on its row. It is initially 0. */
+final class Setting extends RowCursor {
   private static final int VALUE = 1;
   static final int COLUMN_COUNT = 2;
 
-  private final LongTable table;
-  private final RowCursor cursor;
   private final long id;
-  private long value;
 
   /** {@code id} is positive, and part of the snapshot format. */
   Setting(LongTable table, long id) {
-    this.table = table;
+    super(table);
     this.id = id;
-    cursor = table.createCursor().moveTo(table.findRow(id));
-    value = cursor.getValue(VALUE);
+    moveTo(table.findRow(id));
   }
 
   long get() {
-    return value;
+    return getValue(VALUE);
   }
 
-  void set(long newValue) {
-    if (cursor.isAbsent()) {
-      cursor.moveTo(table.insertRow(new long[] {id, 0}));
+  void set(long value) {
+    if (isAbsent()) {
+      insertKey(id, 0);
     }
-    cursor.setValue(VALUE, newValue);
-    value = newValue;
+    setValue(VALUE, value);
   }
 
   void add(long difference) {
-    set(value + difference);
+    set(get() + difference);
   }
 }

@@ -20,7 +20,7 @@ public final class LongTable extends KeyIndex {
    * In a vacant row: its neighbours in the list of vacant rows, each plus 1. The previous one is in
    * the upper half, and is arbitrary in the first row of the list.
    */
-  private static final int LINKS = 1;
+  static final int LINKS = 1;
 
   private static final long LINKS_WEIGHT = RowHasher.computeColumnWeight(LINKS);
   private static final long NEXT_MASK = 0xffff_ffffL;
@@ -34,6 +34,7 @@ public final class LongTable extends KeyIndex {
   /** The undo log is populated in advance for half of the rows, up to this number. */
   private static final int MAX_PREALLOCATED_UNDO_ENTRIES = 1 << 20;
 
+  final long tableSalt;
   private final int tableId;
   private final int columnCount;
   private final SharedTableState shared;
@@ -54,6 +55,7 @@ public final class LongTable extends KeyIndex {
         tableId,
         columnCount);
     this.tableId = tableId;
+    tableSalt = RowHasher.computeTableSalt(tableId);
     this.columnCount = columnCount;
     this.shared = shared;
     sharedAddress = shared.address;
@@ -93,11 +95,11 @@ public final class LongTable extends KeyIndex {
 
   /** Returns the row of a key of one column, or {@link #ABSENT}. */
   public int findRow(long key) {
-    return findRow(key, 0, 0);
+    return findHashedRow(hashKey(key), key, 0);
   }
 
   public int findRow(long key, long secondKey) {
-    return findRow(key, secondKey, 0);
+    return findHashedRow(hashKey(key), key, secondKey);
   }
 
   public int findRow(long key, long secondKey, long thirdKey) {
@@ -136,10 +138,10 @@ public final class LongTable extends KeyIndex {
   /** Adds a row with all its {@code columns}, and returns it. Its key must be absent. */
   public int insertRow(long[] columns) {
     Invariants.check(columns[0] != 0, "column 0 of a key is not 0");
-    int row = getNextRow();
-    long weightedSum = RowHasher.sumColumns(columns, 0, columnCount);
+    int row = occupyRow(hashKey(columns[0]));
     long address = getUnitAddress(row);
-    occupyRow(address, row, hashKey(columns[0]), weightedSum);
+    long weightedSum = RowHasher.sumColumns(columns, 0, columnCount);
+    recordChange(address, row, weightedSum - getColumn(address, LINKS) * LINKS_WEIGHT);
     RawMemory.writeLongs(columns, 0, getColumnAddress(address, 0), columnCount);
     return row;
   }
@@ -148,8 +150,10 @@ public final class LongTable extends KeyIndex {
     long address = getUnitAddress(row);
     long key = getColumn(address, 0);
     Invariants.check(key != 0, "a removed row is occupied", tableId, row);
-    releaseRow(address, row, hashKey(key), RowHasher.sumColumns(address, columnCount));
+    long links = vacateRow(row, hashKey(key));
+    recordChange(address, row, links * LINKS_WEIGHT - RowHasher.sumColumns(address, columnCount));
     putColumn(address, 0, 0);
+    putColumn(address, LINKS, links);
     RawMemory.clearLongs(getColumnAddress(address, LINKS + 1), columnCount - LINKS - 1);
   }
 
@@ -187,7 +191,7 @@ public final class LongTable extends KeyIndex {
     for (int i = 0; i < count; i++) {
       hash +=
           RowHasher.sumColumns(source, i * columnCount, columnCount)
-              * RowHasher.computeRowWeight(tableId, firstRow + i);
+              * RowHasher.computeRowWeight(tableSalt, firstRow + i);
     }
     return hash;
   }
@@ -198,7 +202,7 @@ public final class LongTable extends KeyIndex {
     for (int row = firstRow; row < firstRow + count; row++) {
       hash +=
           RowHasher.sumColumns(getUnitAddress(row), columnCount)
-              * RowHasher.computeRowWeight(tableId, row);
+              * RowHasher.computeRowWeight(tableSalt, row);
     }
     return hash;
   }
@@ -239,39 +243,36 @@ public final class LongTable extends KeyIndex {
     return capture;
   }
 
-  /** Must precede a change of {@code row}; see {@link RowCursor#recordChange}. */
-  void recordChange(long address, int row, long weightedDifference) {
+  void recordFirstChange(long address, int row) {
+    capture.recordFirstChange(address, row);
+  }
+
+  /** Must precede a change of {@code row}. */
+  private void recordChange(long address, int row, long weightedDifference) {
     if (getColumn(address, STAMP) < SharedTableState.getEpochStamp(sharedAddress)) {
       capture.recordFirstChange(address, row);
     }
     SharedTableState.addToContentHash(
-        sharedAddress, weightedDifference * RowHasher.computeRowWeight(tableId, row));
+        sharedAddress, weightedDifference * RowHasher.computeRowWeight(tableSalt, row));
   }
 
-  /** Returns the row of a new key, for which {@link #occupyRow} must follow. */
-  int getNextRow() {
-    return firstVacantRow == ABSENT ? appendVacantRow() : firstVacantRow;
-  }
-
-  /** See {@link RowCursor#allocateRow}. */
-  void occupyRow(long address, int row, int hash, long weightedSum) {
-    long links = getColumn(address, LINKS);
-    recordChange(address, row, weightedSum - links * LINKS_WEIGHT);
-    putColumn(address, LINKS, 0);
-    firstVacantRow = (int) links - 1;
-    indexRow(hash, row);
+  /** Returns the row of a new key with {@code hash}, whose columns the caller must write. */
+  int occupyRow(int hash) {
+    int row = firstVacantRow == ABSENT ? appendVacantRow() : firstVacantRow;
+    firstVacantRow = (int) getValue(row, LINKS) - 1;
     size++;
+    indexRow(hash, row);
+    return row;
   }
 
-  /** See {@link RowCursor#releaseRow}. */
-  void releaseRow(long address, int row, int hash, long weightedSum) {
-    unindexRow(hash, row);
+  /** Returns the value of {@link #LINKS}. The caller must write it, and clear the other columns. */
+  long vacateRow(int row, int hash) {
     int next = firstVacantRow;
-    recordChange(address, row, (next + 1L) * LINKS_WEIGHT - weightedSum);
-    putColumn(address, LINKS, next + 1L);
-    setPreviousVacant(next, row);
     firstVacantRow = row;
     size--;
+    setPreviousVacant(next, row);
+    unindexRow(hash, row);
+    return next + 1L;
   }
 
   private void unlinkVacantRow(int row) {

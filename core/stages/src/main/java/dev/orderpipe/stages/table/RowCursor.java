@@ -4,8 +4,11 @@ import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
 /**
  * Reads and changes one row of a {@link LongTable}, whose memory it locates only once. On the row
- * {@link LongTable#ABSENT} every value is 0, and a change throws. Only {@link #replaceKey} may
- * change a key.
+ * {@link LongTable#ABSENT} every value is 0, and a change throws. A key changes only through the
+ * methods that also update the index.
+ *
+ * <p>A change of several columns is cheaper as one: {@link #beginChange}, or a method that implies
+ * it, and then {@link #endChange} of the sum of the results of {@link #writeValue}.
  *
  * <p>The views that every request uses extend it, because each further reference costs a collector
  * barrier and a null check.
@@ -15,25 +18,25 @@ public class RowCursor {
   private final long directory;
   private final long rowBytes;
   private final long sharedAddress;
-  private final int tableId;
+  private final long tableSalt;
   private int row = ABSENT;
 
   /** That of the selected row. */
-  protected long address;
+  private long address;
 
   public RowCursor(LongTable table) {
     this.table = table;
     directory = table.directory;
     rowBytes = table.unitBytes;
     sharedAddress = table.getSharedState().address;
-    tableId = table.getTableId();
+    tableSalt = table.tableSalt;
     address = table.getUnitAddress(ABSENT);
   }
 
   /** {@code row} is below the table's row count, or is {@link LongTable#ABSENT}. */
   public final RowCursor moveTo(int row) {
     this.row = row;
-    address = getAddress(row);
+    address = Slabs.getUnitAddress(directory, rowBytes, row);
     return this;
   }
 
@@ -46,91 +49,78 @@ public class RowCursor {
   }
 
   public final long getValue(int column) {
-    return getValue(address, column);
+    return Rows.getColumn(address, column);
   }
 
   public final void setValue(int column, long value) {
-    addToValue(column, value - getValue(column));
+    beginChange();
+    endChange(writeValue(column, value));
   }
 
   public final void addToValue(int column, long difference) {
-    recordChange(weighValue(column, difference));
-    putValue(address, column, getValue(column) + difference);
+    beginChange();
+    endChange(writeSum(column, difference));
   }
 
-  /**
-   * Must precede calls of {@link #putValue}, whose differences have the sum of {@link #weighValue}.
-   */
-  protected final void recordChange(long weightedDifference) {
-    recordChange(address, row, weightedDifference);
-  }
-
-  /** Like the other overload, for any row. */
-  protected final void recordChange(long address, int row, long weightedDifference) {
-    if (getValue(address, Rows.STAMP) < SharedTableState.getEpochStamp(sharedAddress)) {
-      table.getCapture().recordFirstChange(address, row);
+  public final void beginChange() {
+    if (getValue(Rows.STAMP) < SharedTableState.getEpochStamp(sharedAddress)) {
+      table.recordFirstChange(address, row);
     }
+  }
+
+  /** Returns the weighted difference. */
+  public final long writeValue(int column, long value) {
+    long difference = value - getValue(column);
+    Rows.putColumn(address, column, value);
+    return difference * RowHasher.computeColumnWeight(column);
+  }
+
+  /** Like {@link #writeValue}, for the sum of the column and {@code difference}. */
+  public final long writeSum(int column, long difference) {
+    Rows.putColumn(address, column, getValue(column) + difference);
+    return difference * RowHasher.computeColumnWeight(column);
+  }
+
+  public final void endChange(long weightedDifference) {
     SharedTableState.addToContentHash(
-        sharedAddress, weightedDifference * RowHasher.computeRowWeight(tableId, row));
+        sharedAddress, weightedDifference * RowHasher.computeRowWeight(tableSalt, row));
   }
 
   /**
-   * Moves to a new row, whose columns are 0. The caller must write a key with {@code hash} to it.
-   *
-   * @param weightedSum the sum of {@link #weighValue} over the values that the caller will write
+   * Moves to a new row, and begins a change that must write column 1 and a key with {@code hash}.
+   * The other columns are 0.
    */
-  protected final void allocateRow(int hash, long weightedSum) {
+  protected final void beginInsertion(int hash) {
+    moveTo(table.occupyRow(hash)).beginChange();
+  }
+
+  /**
+   * Begins the change that removes the row, whose key has {@code hash}, and returns the weighted
+   * difference of columns 0 and 1. The caller must write 0 to the others.
+   */
+  protected final long beginRemoval(int hash) {
+    long links = table.vacateRow(row, hash);
+    beginChange();
+    return writeValue(0, 0) + writeValue(LongTable.LINKS, links);
+  }
+
+  /** Begins a change that must give the row an absent key with {@code hash}. */
+  protected final void beginKeyChange(int hash) {
     LongTable rows = table;
-    moveTo(rows.getNextRow());
-    rows.occupyRow(address, row, hash, weightedSum);
-  }
-
-  /**
-   * Removes the row, whose key has {@code hash}. The caller must then set its columns to 0, except
-   * column 1, which links the vacant rows.
-   *
-   * @param weightedSum the sum of {@link #weighValue} over its values
-   */
-  protected final void releaseRow(int hash, long weightedSum) {
-    table.releaseRow(address, row, hash, weightedSum);
+    rows.unindexRow(rows.hashKey(getValue(0)), row);
+    rows.indexRow(hash, row);
+    beginChange();
   }
 
   /** Moves to a new row that has only a key, of one or two columns. That must be absent. */
   protected final void insertKey(long key, long secondKey) {
-    allocateRow(table.hashKey(key), weighValue(0, key) + weighValue(1, secondKey));
-    putValue(address, 0, key);
-    putValue(address, 1, secondKey);
+    beginInsertion(table.hashKey(key));
+    endChange(writeValue(0, key) + writeValue(1, secondKey));
   }
 
   /** Gives the row another key of two columns, which must be absent. The other columns stay. */
   protected final void replaceKey(long key, long secondKey) {
-    table.unindexRow(table.hashKey(getValue(0)), row);
-    recordChange(weighValue(0, key - getValue(0)) + weighValue(1, secondKey - getValue(1)));
-    putValue(address, 0, key);
-    putValue(address, 1, secondKey);
-    table.indexRow(table.hashKey(key), row);
-  }
-
-  protected final long getAddress(int row) {
-    assertRow(row);
-    return Slabs.getUnitAddress(directory, rowBytes, row);
-  }
-
-  protected static long getValue(long address, int column) {
-    return Rows.getColumn(address, column);
-  }
-
-  /** {@link #recordChange} must precede it. */
-  protected static void putValue(long address, int column, long value) {
-    Rows.putColumn(address, column, value);
-  }
-
-  protected static long weighValue(int column, long value) {
-    return value * RowHasher.computeColumnWeight(column);
-  }
-
-  /** Is a method of its own, so that its callers stay short enough for C1 to inline. */
-  private void assertRow(int row) {
-    assert table.isReadable(row);
+    beginKeyChange(table.hashKey(key));
+    endChange(writeValue(0, key) + writeValue(1, secondKey));
   }
 }

@@ -16,8 +16,12 @@ final class RowHasher {
 
   private RowHasher() {}
 
-  static long computeRowWeight(int tableId, int row) {
-    return toWeight((((long) (tableId + 1) << Integer.SIZE) + row) * MULTIPLIER);
+  static long computeTableSalt(int tableId) {
+    return ((long) (tableId + 1) << Integer.SIZE) * MULTIPLIER;
+  }
+
+  static long computeRowWeight(long tableSalt, int row) {
+    return toWeight(tableSalt + row * MULTIPLIER);
   }
 
   /** Is short enough that both compilers reduce it to a constant. */

@@ -1,5 +1,6 @@
 package dev.orderpipe.stages.risk;
 
+import dev.orderpipe.stages.table.LoadQueue;
 import static dev.orderpipe.protocol.record.ForwardedRequest.CANCEL_CODE;
 import static dev.orderpipe.protocol.record.ForwardedRequest.FILL_CODE;
 import static dev.orderpipe.protocol.record.ForwardedRequest.ORDER_CODE;
@@ -32,14 +33,14 @@ final class BrokeragePrefetcher {
   private final int[] historyIndexes = new int[MAX_GROUP_SIZE + 1];
   private int newOrderCount;
 
-  @SuppressWarnings("unused") // Keeps the compiler from removing the loads.
-  private long sink;
+  private final LoadQueue loads;
 
   BrokeragePrefetcher(RiskState state, PlannedRequest[] requests, int[] namingIndexes) {
     this.state = state;
     this.requests = requests;
     this.namingIndexes = namingIndexes;
     tables = state.tables;
+    loads = tables.loads();
   }
 
   /** The first {@code count} requests have their candidates of accounts and orders. */
@@ -48,32 +49,41 @@ final class BrokeragePrefetcher {
     boolean hasReplaces = tables.replaces().size() > 0;
     if (hasReplaces || tables.instruments().size() > 0 || !state.controls.isEmpty()) {
       selectNewOrders(count);
-      prefetchNewOrders(hasPositions, hasReplaces);
+      addNewOrderGroups(hasPositions, hasReplaces);
     }
+    int historyCount = 0;
     if (hasPositions || hasReplaces || tables.fillTotals().size() > 0) {
-      prefetchChangedOrders(selectChangingRequests(namingCount));
+      historyCount = addOrderPositions(selectChangingRequests(namingCount));
+      addNameGroups(historyCount);
     }
+    loads.loadAll();
     if (hasPositions) {
-      loadNewPositions();
+      addNewPositions();
     }
+    addReplaces(historyCount);
+    loads.loadAll();
+    addNamedGroups(historyCount);
+    loads.loadAll();
+    addReplacedOrders(historyCount);
+    loads.loadAll();
   }
 
-  private void prefetchNewOrders(boolean hasPositions, boolean hasReplaces) {
+  private void addNewOrderGroups(boolean hasPositions, boolean hasReplaces) {
     if (tables.instruments().size() > 0) {
-      loadInstruments();
+      addInstruments();
     }
     if (hasPositions) {
-      loadPositionGroups();
+      addPositionGroups();
     }
     if (hasReplaces) {
-      loadReplaceGroups();
+      addReplaceGroups();
     }
     if (state.controls.mayLimitDuplicates()) {
-      loadWindowGroups();
-      sink = state.duplicates.loadOldestGroups(newOrderCount);
+      addWindowGroups();
+      state.duplicates.addOldestGroups(loads, newOrderCount);
     }
     if (state.controls.getRowCount(KillScope.ACCOUNT) > MAX_CACHED_CONTROLS) {
-      loadControls();
+      addControls();
     }
   }
 
@@ -90,21 +100,20 @@ final class BrokeragePrefetcher {
     newOrderCount = selectedCount;
   }
 
-  private void loadInstruments() {
+  private void addInstruments() {
     LongTable table = tables.instruments();
-    long sum = 0;
+    LoadQueue queue = loads;
     for (int i = 0; i < newOrderCount; i++) {
       PlannedRequest order = requests[newOrderIndexes[i]];
       order.instrumentRow = table.findCandidateRow(table.hashKey(Instruments.toRowKey(order)));
-      sum += table.loadRow(order.instrumentRow);
+      queue.addRow(table, order.instrumentRow);
     }
-    sink = sum;
   }
 
   /** A buy also searches for a short position to cover. */
-  private void loadPositionGroups() {
+  private void addPositionGroups() {
     LongTable table = tables.positions();
-    long sum = 0;
+    LoadQueue queue = loads;
     for (int i = 0; i < newOrderCount; i++) {
       PlannedRequest order = requests[newOrderIndexes[i]];
       int longHash =
@@ -113,53 +122,48 @@ final class BrokeragePrefetcher {
           table.hashKey(Positions.toRowKey(order.accountRow, order.instrumentRow, true));
       int sideCode = order.getSideCode();
       order.positionHash = select(isEqual(sideCode, Side.SELL_SHORT.value()), shortHash, longHash);
-      sum += table.loadGroup(order.positionHash);
-      sum += table.loadGroup(select(isEqual(sideCode, Side.SELL.value()), longHash, shortHash));
+      queue.addGroup(table, order.positionHash);
+      queue.addGroup(table, select(isEqual(sideCode, Side.SELL.value()), longHash, shortHash));
     }
-    sink = sum;
   }
 
-  private void loadNewPositions() {
+  private void addNewPositions() {
     LongTable table = tables.positions();
-    long sum = 0;
+    LoadQueue queue = loads;
     for (int i = 0; i < newOrderCount; i++) {
       PlannedRequest order = requests[newOrderIndexes[i]];
       order.positionRow = table.findCandidateRow(order.positionHash);
-      sum += table.loadRow(order.positionRow);
+      queue.addRow(table, order.positionRow);
     }
-    sink = sum;
   }
 
   /** A new order searches the replaces for its ID. */
-  private void loadReplaceGroups() {
+  private void addReplaceGroups() {
     LongTable table = tables.replaces();
-    long sum = 0;
+    LoadQueue queue = loads;
     for (int i = 0; i < newOrderCount; i++) {
-      sum += table.loadGroup(requests[newOrderIndexes[i]].keyHash);
+      queue.addGroup(table, requests[newOrderIndexes[i]].keyHash);
     }
-    sink = sum;
   }
 
-  private void loadWindowGroups() {
+  private void addWindowGroups() {
     LongTable table = tables.duplicates();
-    long sum = 0;
+    LoadQueue queue = loads;
     for (int i = 0; i < newOrderCount; i++) {
       PlannedRequest order = requests[newOrderIndexes[i]];
       order.valueHash =
           DuplicateWindows.hashValues(order, Instruments.toRowKey(order), order.getSideCode());
-      sum += table.loadGroup(table.hashKey(order.valueHash));
+      queue.addGroup(table, table.hashKey(order.valueHash));
     }
-    sink = sum;
   }
 
-  private void loadControls() {
+  private void addControls() {
     LongTable table = tables.controls();
-    long sum = 0;
+    LoadQueue queue = loads;
     for (int i = 0; i < newOrderCount; i++) {
       int hash = table.hashKey(requests[newOrderIndexes[i]].getAccount());
-      sum += table.loadRow(table.findCandidateRow(hash));
+      queue.addRow(table, table.findCandidateRow(hash));
     }
-    sink = sum;
   }
 
   /** Omits the cancels that stay pending, and returns the number of the others. */
@@ -174,17 +178,17 @@ final class BrokeragePrefetcher {
     return count;
   }
 
-  /** Loads their positions, and then more for the few that involve fills or replaces. */
-  private void prefetchChangedOrders(int count) {
+  /** Returns the number of the few that involve fills or replaces, which it selects. */
+  private int addOrderPositions(int count) {
     OpenOrders order = state.orders;
     LongTable positions = tables.positions();
     int[] selection = historyIndexes;
     int historyCount = 0;
-    long sum = 0;
+    LoadQueue queue = loads;
     for (int i = 0; i < count; i++) {
       PlannedRequest request = requests[changingIndexes[i]];
       order.moveTo(request.orderRow);
-      sum += positions.loadRow(order.getPositionRow());
+      queue.addRow(positions, order.getPositionRow());
       selection[historyCount] = changingIndexes[i];
       historyCount +=
           isEqual(request.type, FILL_CODE)
@@ -192,61 +196,77 @@ final class BrokeragePrefetcher {
               | (request.orderRow >>> (Integer.SIZE - 1))
               | order.countHistory();
     }
-    sink = sum + state.fills.loadOldestGroups(historyCount);
-    loadNames(historyCount);
-    loadNamedRows(historyCount);
+    state.fills.addOldestGroups(loads, historyCount);
+    return historyCount;
   }
 
-  /**
-   * Loads the groups of the totals and of a replace's own ID, and the replace that an order has or
-   * that a request without an order may name.
-   */
-  private void loadNames(int count) {
+  private void addNameGroups(int count) {
+    LongTable replaces = tables.replaces();
+    LoadQueue queue = loads;
+    for (int i = 0; i < count; i++) {
+      PlannedRequest request = requests[historyIndexes[i]];
+      queue.addGroup(tables.fillTotals(), request.keyHash);
+      if (request.orderRow == ABSENT) {
+        queue.addGroup(replaces, request.keyHash);
+      }
+      if (request.type == REPLACE_CODE) {
+        int hash = state.orders.hashKey(request.getOwnKeyHigh());
+        queue.addGroup(replaces, hash);
+        queue.addGroup(tables.orders(), hash);
+        addReplaceWindowGroup(request);
+      }
+    }
+  }
+
+  /** Adds the replace that an order has, or that a request without an order may name. */
+  private void addReplaces(int count) {
     OpenOrders order = state.orders;
     LongTable replaces = tables.replaces();
-    long sum = 0;
     for (int i = 0; i < count; i++) {
       PlannedRequest request = requests[historyIndexes[i]];
       order.moveTo(request.orderRow);
       request.replaceRow =
           order.isAbsent() ? replaces.findCandidateRow(request.keyHash) : order.getReplaceRow();
-      sum += replaces.loadRow(request.replaceRow) + tables.fillTotals().loadGroup(request.keyHash);
-      if (request.type == REPLACE_CODE) {
-        int hash = order.hashKey(request.getOwnKeyHigh());
-        sum += replaces.loadGroup(hash) + tables.orders().loadGroup(hash);
-        sum += loadReplaceWindowGroup(request);
-      }
+      loads.addRow(replaces, request.replaceRow);
     }
-    sink = sum;
   }
 
   /** A replace normally repeats its order's symbol and side. */
-  private long loadReplaceWindowGroup(PlannedRequest replace) {
+  private void addReplaceWindowGroup(PlannedRequest replace) {
     LongTable table = tables.duplicates();
     long valueHash =
         DuplicateWindows.hashValues(replace, Instruments.toRowKey(replace), replace.getSideCode());
-    return table.loadGroup(table.hashKey(valueHash));
+    loads.addGroup(table, table.hashKey(valueHash));
   }
 
-  /** Follows each replace to the order that it names, or to the groups that its removal changes. */
-  private void loadNamedRows(int count) {
-    Replaces replace = state.replaces;
+  /** Adds the group of the order that a replace names, or those that its removal changes. */
+  private void addNamedGroups(int count) {
     LongTable orders = tables.orders();
-    long sum = 0;
     for (int i = 0; i < count; i++) {
       PlannedRequest request = requests[historyIndexes[i]];
-      if (request.replaceRow == ABSENT) {
+      Replaces replace = state.replaces.selectRow(request.replaceRow);
+      if (replace.isAbsent()) {
         continue;
       }
-      replace.selectRow(request.replaceRow);
       if (request.orderRow == ABSENT) {
-        sum += orders.loadRow(orders.findCandidateRow(orders.hashKey(replace.getOrderRowKey())));
+        loads.addGroup(orders, orders.hashKey(replace.getOrderRowKey()));
       } else {
         int hash = orders.hashKey(replace.getRowKey());
-        sum += tables.replaces().loadGroup(hash) + tables.fillTotals().loadGroup(hash);
+        loads.addGroup(tables.replaces(), hash);
+        loads.addGroup(tables.fillTotals(), hash);
       }
     }
-    sink = sum;
+  }
+
+  private void addReplacedOrders(int count) {
+    LongTable orders = tables.orders();
+    for (int i = 0; i < count; i++) {
+      PlannedRequest request = requests[historyIndexes[i]];
+      if (request.orderRow == ABSENT && request.replaceRow != ABSENT) {
+        long orderKey = state.replaces.selectRow(request.replaceRow).getOrderRowKey();
+        loads.addRow(orders, orders.findCandidateRow(orders.hashKey(orderKey)));
+      }
+    }
   }
 
   /** Returns 1 or 0, for two arguments that are not negative. A branch would be mispredicted. */

@@ -1,5 +1,6 @@
 package dev.orderpipe.stages.risk;
 
+import dev.orderpipe.stages.table.LoadQueue;
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowCursor;
 
@@ -60,9 +61,9 @@ final class DuplicateWindows extends RowCursor {
     }
   }
 
-  /** Loads the groups from which the next {@code count} new windows probably remove a key. */
-  long loadOldestGroups(int count) {
-    return table.loadGroupsOfRows((int) reuseOrdinal.get(), count);
+  /** Adds the groups from which the next {@code count} new windows probably remove a key. */
+  void addOldestGroups(LoadQueue loads, int count) {
+    loads.addGroupsOfRows(table, (int) reuseOrdinal.get(), count);
   }
 
   /** A bijection of each argument. A client can only craft collisions within its own account. */

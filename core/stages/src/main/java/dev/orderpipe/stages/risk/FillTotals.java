@@ -1,5 +1,6 @@
 package dev.orderpipe.stages.risk;
 
+import dev.orderpipe.stages.table.LoadQueue;
 import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
 import dev.orderpipe.protocol.record.CancelDecisions;
@@ -128,11 +129,11 @@ final class FillTotals extends RowCursor {
     moveTo(table.findHashedRow(selectedHash, rowKey, selectedSecondKey));
   }
 
-  /** Loads the groups from which the next {@code count} new rows would evict a key. */
-  long loadOldestGroups(int count) {
-    return table.size() < settings.getMaxFillTotals()
-        ? 0
-        : table.loadGroupsOfRows((int) settings.evictionOrdinal.get(), count);
+  /** Adds the groups from which the next {@code count} new rows would evict a key. */
+  void addOldestGroups(LoadQueue loads, int count) {
+    if (table.size() >= settings.getMaxFillTotals()) {
+      loads.addGroupsOfRows(table, (int) settings.evictionOrdinal.get(), count);
+    }
   }
 
   /**

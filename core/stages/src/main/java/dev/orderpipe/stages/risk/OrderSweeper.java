@@ -1,5 +1,6 @@
 package dev.orderpipe.stages.risk;
 
+import dev.orderpipe.stages.table.LoadQueue;
 import dev.orderpipe.stages.table.LongTable;
 
 /**
@@ -35,14 +36,14 @@ final class OrderSweeper {
   private final int[] rows = new int[STEP_INTERVAL];
   private final int[] staleHashes = new int[STEP_INTERVAL];
 
-  @SuppressWarnings("unused") // Keeps the compiler from removing the loads.
-  private long sink;
+  private final LoadQueue loads;
 
-  OrderSweeper(LongTable table, LongTable accountTable, OpenOrders orders, RiskSettings settings) {
-    this.table = table;
-    this.orders = orders;
-    this.settings = settings;
-    this.accountTable = accountTable;
+  OrderSweeper(RiskState state) {
+    table = state.tables.orders();
+    orders = state.orders;
+    settings = state.settings;
+    accountTable = state.tables.accounts();
+    loads = state.tables.loads();
   }
 
   /** Must follow each record whose {@code sequence} is a multiple of {@link #STEP_INTERVAL}. */
@@ -88,18 +89,20 @@ final class OrderSweeper {
     for (int ordinal = start; ordinal < end; ordinal++) {
       boolean isOccupied = orders.moveToOrdinal(ordinal);
       rows[occupiedCount] = orders.getRow();
-      sink += accountTable.loadRow(isOccupied ? orders.getAccountRow() : LongTable.ABSENT);
+      loads.addRow(accountTable, isOccupied ? orders.getAccountRow() : LongTable.ABSENT);
       occupiedCount += isOccupied ? 1 : 0;
     }
+    loads.loadAll();
     int staleCount = 0;
     for (int i = 0; i < occupiedCount; i++) {
       orders.moveTo(rows[i]);
       if (orders.isStale()) {
         staleHashes[staleCount] = table.hashKey(orders.getRowKey());
-        sink += table.loadGroup(staleHashes[staleCount]);
+        loads.addGroup(table, staleHashes[staleCount]);
         rows[staleCount++] = rows[i];
       }
     }
+    loads.loadAll();
     for (int i = 0; i < staleCount; i++) {
       orders.removeStaleRow(rows[i], staleHashes[i], sequence);
     }

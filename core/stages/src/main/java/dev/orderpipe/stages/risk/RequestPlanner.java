@@ -1,5 +1,6 @@
 package dev.orderpipe.stages.risk;
 
+import dev.orderpipe.stages.table.LoadQueue;
 import static dev.orderpipe.protocol.record.BatchLayout.RECORD_HEADER_BYTES;
 import static dev.orderpipe.protocol.record.BatchLayout.RUN_HEADER_BYTES;
 import static dev.orderpipe.stages.risk.ForwardedRequestReader.MAX_READ_DISTANCE;
@@ -14,8 +15,7 @@ import java.util.Arrays;
 
 /**
  * Runs ahead of the rules: decodes a group of records, and loads the rows of their accounts and
- * orders into the processor cache. Java has no prefetch instruction, so there is one loop per
- * dependent cache miss, which does not branch on what it loads. It changes no state.
+ * orders into the processor cache. The {@link LoadQueue} is emptied once per dependent cache miss. It changes no state.
  */
 final class RequestPlanner {
   static final int MAX_GROUP_SIZE = 256;
@@ -43,12 +43,12 @@ final class RequestPlanner {
   private long nextSequence;
   private long nextRunSequence;
 
-  @SuppressWarnings("unused") // Keeps the compiler from removing the loads.
-  private long sink;
+  private final LoadQueue loads;
 
   RequestPlanner(RiskState state, Slabs payload) {
     this.payload = payload;
     accounts = state.accounts;
+    loads = state.tables.loads();
     accountTable = state.tables.accounts();
     orderTable = state.tables.orders();
     brokerage = new BrokeragePrefetcher(state, requests, namingIndexes);
@@ -129,17 +129,17 @@ final class RequestPlanner {
     int[] selection = namingIndexes;
     int selectedCount = 0;
     int allRows = 0;
-    long sum = 0;
+    LoadQueue queue = loads;
     for (int i = 0; i < count; i++) {
       PlannedRequest request = planned[i];
       request.keyHash = orderRows.hashKey(OrderRows.toRowKey(request.getKeyHigh()));
-      sum += orderRows.loadGroup(request.keyHash);
+      queue.addGroup(orderRows, request.keyHash);
       int row = view.getCachedRow(request.getAccount());
       if (row == ABSENT) {
         request.accountHash = accountRows.hashKey(request.getAccount());
-        sum += accountRows.loadGroup(request.accountHash);
+        queue.addGroup(accountRows, request.accountHash);
       } else {
-        sum += accountRows.loadRow(row);
+        queue.addRow(accountRows, row);
       }
       allRows |= row;
       request.accountRow = row;
@@ -151,34 +151,33 @@ final class RequestPlanner {
       selectedCount += PlannedRequest.countNaming(request.type);
     }
     namingCount = selectedCount;
-    sink = sum;
+    queue.loadAll();
     return allRows < 0;
   }
 
   private void loadIndexedAccounts(int count) {
     PlannedRequest[] planned = requests;
     LongTable table = accountTable;
-    long sum = 0;
+    LoadQueue queue = loads;
     for (int i = 0; i < count; i++) {
       PlannedRequest request = planned[i];
       if (request.accountRow == ABSENT) {
         request.accountRow = table.findCandidateRow(request.accountHash);
-        sum += table.loadRow(request.accountRow);
+        queue.addRow(table, request.accountRow);
       }
     }
-    sink = sum;
   }
 
   private void loadOrders() {
     PlannedRequest[] planned = requests;
     int[] selection = namingIndexes;
     LongTable table = orderTable;
-    long sum = 0;
+    LoadQueue queue = loads;
     for (int i = 0, count = namingCount; i < count; i++) {
       PlannedRequest request = planned[selection[i]];
       request.orderRow = table.findCandidateRow(request.keyHash);
-      sum += table.loadRow(request.orderRow);
+      queue.addRow(table, request.orderRow);
     }
-    sink = sum;
+    queue.loadAll();
   }
 }

@@ -64,7 +64,7 @@ public final class RiskStateMachine implements StateMachine {
     orderRules = new OrderRules(state, checks);
     venueRules = new VenueRules(state);
     ledger = new Ledger(state);
-    sweeper = new OrderSweeper(tables.orders(), tables.accounts(), state.orders, state.settings);
+    sweeper = new OrderSweeper(state);
     splitSweeper = new SplitSweeper(state);
     commands = new RiskCommands(state);
     queries = new RiskQueries(state);

@@ -1,5 +1,6 @@
 package dev.orderpipe.stages.risk;
 
+import dev.orderpipe.stages.table.LoadQueue;
 import static dev.orderpipe.stages.risk.RiskSettings.ACCOUNTS_PER_GROUP;
 import static dev.orderpipe.stages.risk.RiskSettings.OPEN_ORDERS_PER_POSITION;
 import static dev.orderpipe.stages.risk.RiskSettings.OPEN_ORDERS_PER_RARE_ROW;
@@ -25,6 +26,7 @@ record RiskTables(
     LongTable duplicates,
     LongTable shortFills,
     LongTable formerNames,
+    LoadQueue loads,
     OrderOwners orderOwners) {
 
   static RiskTables create(TableSet tables) {
@@ -56,6 +58,7 @@ record RiskTables(
         tables
             .createTable(1, FormerNames.COLUMN_COUNT)
             .setUncountedRowCount(RecentRows.MAX_ROW_COUNT),
+        tables.createLoadQueue(),
         new OrderOwners(tables.createLongArray()));
   }
 

@@ -105,7 +105,7 @@ class KeyIndex extends Rows {
 
   /** Returns false if no key has {@code hash}. It is short enough to be inlined. */
   public final boolean mayHaveHash(int hash) {
-    long header = loadGroup(hash);
+    long header = RawMemory.getLong(getGroupAddress(hash));
     return (matchTag(header, hash) | (header >>> OVERFLOW_SHIFT)) != 0;
   }
 
@@ -125,11 +125,6 @@ class KeyIndex extends Rows {
         return LongTable.ABSENT;
       }
     }
-  }
-
-  /** Like {@link #loadRow}, for what an insertion, a removal or an unsuccessful search reads. */
-  public final long loadGroup(int hash) {
-    return RawMemory.getLong(getGroupAddress(hash));
   }
 
   /**
@@ -341,7 +336,7 @@ class KeyIndex extends Rows {
     return bucket;
   }
 
-  private long getGroupAddress(int hash) {
+  final long getGroupAddress(int hash) {
     return toBase(getBucket(hash)) + toGroupOffset(hash);
   }
 

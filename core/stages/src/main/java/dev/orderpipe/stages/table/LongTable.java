@@ -121,15 +121,6 @@ public final class LongTable extends KeyIndex {
     return ABSENT;
   }
 
-  /** Like {@link #loadGroup}, for the keys of up to {@code count} consecutive rows. */
-  public long loadGroupsOfRows(int firstRow, int count) {
-    long sum = 0;
-    for (int row = firstRow, end = Math.min(rowCount, firstRow + count); row < end; row++) {
-      sum += loadGroup(hashKey(getValue(row, 0)));
-    }
-    return sum;
-  }
-
   /** Returns a value of {@code row}, or 0 if the row is {@link #ABSENT}. */
   public long getValue(int row, int column) {
     return getColumn(getUnitAddress(row), column);

@@ -21,7 +21,7 @@ class Rows extends Slabs {
   private final int columnCount;
 
   /** Two words that are further apart than a cache line could have a third line between them. */
-  private final long loadDistance;
+  final long loadDistance;
 
   // All bits are set if the column is part of the key.
   private final long secondKeyMask;
@@ -58,14 +58,5 @@ class Rows extends Slabs {
             | ((getColumn(address, 1) ^ secondKey) & secondKeyMask)
             | ((getColumn(address, (int) thirdKeyMask & 2) ^ thirdKey) & thirdKeyMask))
         == 0;
-  }
-
-  /**
-   * Loads the stamp and the first 8 columns of {@code row}, which may be -1, into the processor
-   * cache. The caller must store the result, or the compiler removes the loads.
-   */
-  public final long loadRow(int row) {
-    long address = getUnitAddress(row);
-    return RawMemory.getLong(address) + RawMemory.getLong(address + loadDistance);
   }
 }

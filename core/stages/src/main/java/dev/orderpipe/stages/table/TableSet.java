@@ -67,6 +67,10 @@ public final class TableSet implements AutoCloseable {
     return array;
   }
 
+  public LoadQueue createLoadQueue() {
+    return new LoadQueue(shared.memory);
+  }
+
   /** Returns the bytes of the off-heap memory that has been used or populated. */
   public long computeResidentBytes() {
     return shared.memory.computeResidentBytes();

@@ -1,5 +1,6 @@
 package dev.orderpipe.workload.check;
 
+import dev.orderpipe.workload.model.ModelPrefetcher;
 import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.partition.PartitionMap;
@@ -23,7 +24,6 @@ import java.util.concurrent.Executor;
  * Compares decisions, taken in sequence order, and final account states with those of the model.
  */
 final class ModelChecker {
-  private static final int PREFETCH_BATCH_SIZE = 32;
 
   private final Workload workload;
   private final Range accountRange;
@@ -37,8 +37,7 @@ final class ModelChecker {
 
   private PartitionMap map;
 
-  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching loads.
-  private long prefetchSink;
+  private final ModelPrefetcher prefetcher = new ModelPrefetcher();
 
   ModelChecker(Workload workload, RequestDays days, ClusterRules rules, List<ControlLog> controls) {
     accountRange = workload.getAccounts();
@@ -140,16 +139,15 @@ final class ModelChecker {
   }
 
   private void checkDecisions(CheckPipeline.Decision[] batch, int count) {
-    for (int start = 0; start < count; start += PREFETCH_BATCH_SIZE) {
-      int end = Math.min(count, start + PREFETCH_BATCH_SIZE);
-      // Loads the accounts into the cache together, so that their misses overlap.
+    for (int start = 0; start < count; start += ModelPrefetcher.MAX_GROUP_SIZE) {
+      int end = Math.min(count, start + ModelPrefetcher.MAX_GROUP_SIZE);
       for (int index = start; index < end; index++) {
         ModelAccount account =
             getAccount(Math.max(batch[index].accountNumber, accountRange.first()));
         RequestValues values = batch[index].values;
-        prefetchSink +=
-            partitions[batch[index].partition].getRules().prefetchState(values, account);
+        prefetcher.addRequest(partitions[batch[index].partition].getRules(), values, account);
       }
+      prefetcher.loadGroup();
       for (int index = start; index < end; index++) {
         checkDecision(batch[index]);
       }

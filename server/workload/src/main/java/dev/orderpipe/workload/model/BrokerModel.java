@@ -130,13 +130,8 @@ public final class BrokerModel {
     };
   }
 
-  /** Loads what {@code request} will read into the cache, and returns a meaningless sum. */
-  public long prefetchState(RequestValues request, ModelAccount account) {
-    ModelOrder first = account.firstOrder;
-    return account.balance
-        + account.openOrderCount
-        + orders.prefetchOrder(request.orderKey)
-        + (first == null || first.previousOfAccount == null ? 0 : 1);
+  ModelOrders getOrders() {
+    return orders;
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.orderpipe.workload.model;
 
+import java.util.Arrays;
 import dev.orderpipe.protocol.record.AccountStatus;
 import java.util.List;
 import java.util.Objects;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The state of one account. {@link BrokerModel#getAccount} creates it, even if it does not exist.
  */
 public final class ModelAccount {
+  private static final @Nullable ModelPosition[] NO_POSITIONS = new ModelPosition[1];
+
   final long id;
   final ExposureTotal group;
   private ExposureTotal firm;
@@ -40,7 +43,10 @@ public final class ModelAccount {
   /** The sequence number at which the model began to follow this account. */
   long initialSequence;
 
-  private @Nullable Long2ObjectHashMap<ModelPosition> positionsBySymbolIndex;
+  /** By the low bits of the symbol's index, with linear probing. It is at most half full. */
+  private @Nullable ModelPosition[] positions = NO_POSITIONS;
+
+  private int positionCount;
 
   ModelAccount(long id, ExposureTotal group, ExposureTotal firm) {
     this.id = id;
@@ -74,9 +80,7 @@ public final class ModelAccount {
 
   /** Omits the positions that are 0. */
   public List<ModelPosition.State> listPositions() {
-    return positionsBySymbolIndex == null
-        ? List.of()
-        : positionsBySymbolIndex.values().stream()
+    return streamPositions()
             .flatMap(ModelPosition::streamSides)
             .filter(side -> side.quantity() != 0)
             .toList();
@@ -86,14 +90,21 @@ public final class ModelAccount {
     return Stream.iterate(firstOrder, Objects::nonNull, order -> order.nextOfAccount).toList();
   }
 
+  /** Returns the position that a search for {@code symbolIndex} reads first. */
+  @Nullable ModelPosition getFirstProbe(int symbolIndex) {
+    return positions[symbolIndex & (positions.length - 1)];
+  }
+
   ModelPosition getPosition(ModelSymbol symbol) {
-    if (positionsBySymbolIndex == null) {
-      positionsBySymbolIndex = new Long2ObjectHashMap<>();
-    }
-    ModelPosition position = positionsBySymbolIndex.get(symbol.index);
+    ModelPosition position = positions[findSlot(symbol.index)];
     if (position == null) {
+      if (2 * ++positionCount > positions.length) {
+        List<ModelPosition> existing = streamPositions().toList();
+        positions = new ModelPosition[Math.max(4, 2 * positions.length)];
+        existing.forEach(moved -> positions[findSlot(moved.symbolIndex)] = moved);
+      }
       position = new ModelPosition(symbol);
-      positionsBySymbolIndex.put(symbol.index, position);
+      positions[findSlot(symbol.index)] = position;
     }
     return position;
   }
@@ -103,11 +114,7 @@ public final class ModelAccount {
     firm.addExposure(-exposure);
     firm = controls.firmExposure;
     firm.addExposure(exposure);
-    if (positionsBySymbolIndex != null) {
-      for (ModelPosition position : positionsBySymbolIndex.values()) {
-        position.symbol = controls.getSymbol(position.symbol.name);
-      }
-    }
+    streamPositions().forEach(position -> position.symbol = controls.getSymbol(position.symbol.name));
   }
 
   boolean isAvailable(long amount) {
@@ -128,5 +135,19 @@ public final class ModelAccount {
   void setExposures(long newExposure, long newFilledExposure) {
     addExposure(newExposure - exposure);
     filledExposure = newFilledExposure;
+  }
+
+  private Stream<ModelPosition> streamPositions() {
+    return Arrays.stream(positions).flatMap(Stream::ofNullable);
+  }
+
+  private int findSlot(int symbolIndex) {
+    int mask = positions.length - 1;
+    for (int slot = symbolIndex & mask; ; slot = (slot + 1) & mask) {
+      ModelPosition position = positions[slot];
+      if (position == null || position.symbolIndex == symbolIndex) {
+        return slot;
+      }
+    }
   }
 }

@@ -148,6 +148,14 @@ public final class ModelControls {
     assumedDuplicate = parent.assumedDuplicate;
   }
 
+  boolean hasInstruments() {
+    return hasInstruments;
+  }
+
+  @Nullable ModelSymbol findSymbol(@Nullable String name) {
+    return symbols.get(name);
+  }
+
   ModelSymbol getSymbol(String name) {
     ModelSymbol symbol = symbols.get(name);
     if (symbol == null) {

@@ -47,17 +47,9 @@ final class ModelOrders {
     return order == null && !ordersByReplaceKey.isEmpty() ? ordersByReplaceKey.get(key) : order;
   }
 
-  /** Loads what closing the order with {@code key} reads, and returns a meaningless sum. */
-  long prefetchOrder(long key) {
-    ModelOrder order = buckets[getBucket(key)];
-    if (order == null) {
-      return 0;
-    }
-    ModelOrder previous = Objects.requireNonNullElse(order.previousOfAccount, order);
-    ModelOrder next = Objects.requireNonNullElse(order.nextOfAccount, order);
-    return order.quantity
-        + (previous.nextOfAccount == null ? 1 : 0)
-        + (next.previousOfAccount == null ? 1 : 0);
+  /** Returns the order that a search for {@code key} reads first. */
+  @Nullable ModelOrder getFirstProbe(long key) {
+    return buckets[getBucket(key)];
   }
 
   /** Returns the order that a cancel, a replace or a venue event names. */

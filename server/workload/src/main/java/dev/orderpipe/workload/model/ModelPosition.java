@@ -12,6 +12,7 @@ public final class ModelPosition {
   public record State(String name, long quantity, long claimedQuantity, long collateral) {}
 
   ModelSymbol symbol;
+  final int symbolIndex;
   long longQuantity;
   long claimedLong;
   long shortQuantity;
@@ -20,6 +21,7 @@ public final class ModelPosition {
 
   ModelPosition(ModelSymbol symbol) {
     this.symbol = symbol;
+    symbolIndex = symbol.index;
   }
 
   long getUnclaimedLong() {

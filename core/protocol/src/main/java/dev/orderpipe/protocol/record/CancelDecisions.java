@@ -1,7 +1,7 @@
 package dev.orderpipe.protocol.record;
 
-import dev.orderpipe.protocol.ByteArrays;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.ByteArrays;
 
 /**
  * The longer form of the {@code Decision} that accepts a cancel or a replace, which describes the
@@ -40,7 +40,8 @@ public final class CancelDecisions {
     bytes[offset + DecisionEncoder.reasonEncodingOffset()] = (byte) decision;
     ByteArrays.putShort(bytes, offset + DAY_OFFSET, (short) orderEpochDay);
     ByteArrays.putLong(bytes, offset + QUANTITY_OFFSET, filledQuantity);
-    ByteArrays.putLong(bytes, offset + VALUE_OFFSET, filledQuantity == NOT_STORED ? 0 : filledValue);
+    ByteArrays.putLong(
+        bytes, offset + VALUE_OFFSET, filledQuantity == NOT_STORED ? 0 : filledValue);
     ByteArrays.putLong(bytes, offset + OPEN_QUANTITY_OFFSET, openQuantity);
     ByteArrays.putLong(bytes, offset + PRICE_OFFSET, price);
     int flags = (isNamedByReplace ? IS_NAMED_BY_REPLACE : 0) | (wasUnchanged ? WAS_UNCHANGED : 0);

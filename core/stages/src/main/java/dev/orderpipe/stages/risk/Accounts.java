@@ -8,8 +8,11 @@ import dev.orderpipe.io.Invariants;
 import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.record.AccountStatus;
 import dev.orderpipe.protocol.record.AccountType;
+import dev.orderpipe.stages.table.LoadQueue;
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowCursor;
+import dev.orderpipe.stages.table.Slabs;
+import dev.orderpipe.storage.block.RawMemory;
 
 /**
  * The rows of the accounts that were opened or changed, with a cursor on the account that was
@@ -58,11 +61,12 @@ final class Accounts extends RowCursor {
   private static final int POSITION_SHIFT = 33;
   private static final long GROUP_MASK = (1L << POSITION_SHIFT) - (1L << GROUP_SHIFT);
 
-  /** Keeps the array within 256 KB, beyond which ZGC relocates it slowly. */
-  private static final int CACHED_ACCOUNT_COUNT = 65_000;
+  private static final int CACHED_ACCOUNT_COUNT = 1 << 16;
 
-  /** By account, if that is a small number: its row plus 1. It spares the index's cache miss. */
-  private final int[] cachedRows = new int[CACHED_ACCOUNT_COUNT];
+  /**
+   * The address of an int per small account number: its row plus 1. It is smaller than the index.
+   */
+  private final long cachedRows;
 
   private final RiskSettings settings;
   private final OrderExpiry expiry;
@@ -73,11 +77,13 @@ final class Accounts extends RowCursor {
   /** Adds the loaded rows to {@code firm}. */
   Accounts(
       LongTable table,
+      Slabs rowCache,
       RiskSettings settings,
       OrderExpiry expiry,
       Groups groups,
       FirmExposure firm) {
     super(table);
+    cachedRows = rowCache.requireContiguousBytes(CACHED_ACCOUNT_COUNT * Integer.BYTES);
     this.settings = settings;
     this.expiry = expiry;
     this.groups = groups;
@@ -125,9 +131,22 @@ final class Accounts extends RowCursor {
     selectAccount(table.getValue(row, ACCOUNT), row);
   }
 
-  /** Returns the row of {@code account} if it is cached, and else {@link LongTable#ABSENT}. */
-  int getCachedRow(long account) {
-    return account >= 0 && account < CACHED_ACCOUNT_COUNT ? cachedRows[(int) account] - 1 : ABSENT;
+  /** Adds what {@link #findCandidateRow} reads, and returns its {@code hash}. */
+  int addLookup(LoadQueue loads, long account) {
+    if (isCached(account)) {
+      loads.addAddress(cachedRows + account * Integer.BYTES);
+      return 0;
+    }
+    int hash = table.hashKey(account);
+    loads.addGroup(table, hash);
+    return hash;
+  }
+
+  /** See {@link LongTable#findCandidateRow}. */
+  int findCandidateRow(long account, int hash) {
+    return isCached(account)
+        ? RawMemory.getInt(cachedRows + account * Integer.BYTES) - 1
+        : table.findCandidateRow(hash);
   }
 
   boolean hasRow(long account) {
@@ -386,9 +405,13 @@ final class Accounts extends RowCursor {
   }
 
   private void cacheRow(long account, int row) {
-    if (account > 0 && account < CACHED_ACCOUNT_COUNT) {
-      cachedRows[(int) account] = row + 1;
+    if (isCached(account)) {
+      RawMemory.putInt(cachedRows + account * Integer.BYTES, row + 1);
     }
+  }
+
+  private static boolean isCached(long account) {
+    return (account & -CACHED_ACCOUNT_COUNT) == 0;
   }
 
   private static void checkSums(long count, long value) {

@@ -1,6 +1,5 @@
 package dev.orderpipe.stages.risk;
 
-import dev.orderpipe.stages.table.LoadQueue;
 import static dev.orderpipe.protocol.record.ForwardedRequest.CANCEL_CODE;
 import static dev.orderpipe.protocol.record.ForwardedRequest.FILL_CODE;
 import static dev.orderpipe.protocol.record.ForwardedRequest.ORDER_CODE;
@@ -11,6 +10,7 @@ import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
 import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.protocol.record.Side;
+import dev.orderpipe.stages.table.LoadQueue;
 import dev.orderpipe.stages.table.LongTable;
 
 /**
@@ -43,48 +43,64 @@ final class BrokeragePrefetcher {
     loads = tables.loads();
   }
 
-  /** The first {@code count} requests have their candidates of accounts and orders. */
-  void prefetchGroup(int count, int namingCount) {
-    boolean hasPositions = tables.positions().size() > 0;
+  /** The first {@code count} requests have the hashes of their order keys. */
+  void addIndexGroups(int count) {
+    newOrderCount = 0;
+    boolean hasInstruments = tables.instruments().size() > 0;
     boolean hasReplaces = tables.replaces().size() > 0;
-    if (hasReplaces || tables.instruments().size() > 0 || !state.controls.isEmpty()) {
+    boolean mayLimitDuplicates = state.controls.mayLimitDuplicates();
+    if (hasInstruments || hasReplaces || mayLimitDuplicates) {
       selectNewOrders(count);
-      addNewOrderGroups(hasPositions, hasReplaces);
     }
-    int historyCount = 0;
-    if (hasPositions || hasReplaces || tables.fillTotals().size() > 0) {
-      historyCount = addOrderPositions(selectChangingRequests(namingCount));
-      addNameGroups(historyCount);
-    }
-    loads.loadAll();
-    if (hasPositions) {
-      addNewPositions();
-    }
-    addReplaces(historyCount);
-    loads.loadAll();
-    addNamedGroups(historyCount);
-    loads.loadAll();
-    addReplacedOrders(historyCount);
-    loads.loadAll();
-  }
-
-  private void addNewOrderGroups(boolean hasPositions, boolean hasReplaces) {
-    if (tables.instruments().size() > 0) {
-      addInstruments();
-    }
-    if (hasPositions) {
-      addPositionGroups();
+    if (hasInstruments) {
+      addInstrumentGroups();
     }
     if (hasReplaces) {
       addReplaceGroups();
     }
-    if (state.controls.mayLimitDuplicates()) {
+    if (mayLimitDuplicates) {
       addWindowGroups();
       state.duplicates.addOldestGroups(loads, newOrderCount);
     }
-    if (state.controls.getRowCount(KillScope.ACCOUNT) > MAX_CACHED_CONTROLS) {
+    if (hasManyControls()) {
+      addControlGroups();
+    }
+  }
+
+  /** The groups are loaded, and the requests have their candidates of accounts. */
+  void addInstrumentsAndPositionGroups() {
+    if (tables.instruments().size() > 0) {
+      addInstruments();
+    }
+    if (tables.positions().size() > 0) {
+      addPositionGroups();
+    }
+    if (hasManyControls()) {
       addControls();
     }
+  }
+
+  /** The accounts and the candidates of orders are loaded. */
+  void loadDependentRows(int namingCount) {
+    boolean hasPositions = tables.positions().size() > 0;
+    if (hasPositions) {
+      addNewPositions();
+    }
+    if (hasPositions || tables.replaces().size() > 0 || tables.fillTotals().size() > 0) {
+      int historyCount = addOrderPositions(selectChangingRequests(namingCount));
+      addNameGroups(historyCount);
+      loads.loadAll();
+      addReplaces(historyCount);
+      loads.loadAll();
+      addNamedGroups(historyCount);
+      loads.loadAll();
+      addReplacedOrders(historyCount);
+      loads.loadAll();
+    }
+  }
+
+  private boolean hasManyControls() {
+    return state.controls.getRowCount(KillScope.ACCOUNT) > MAX_CACHED_CONTROLS;
   }
 
   /** A load has a symbol and a position, like an order. */
@@ -100,12 +116,22 @@ final class BrokeragePrefetcher {
     newOrderCount = selectedCount;
   }
 
+  private void addInstrumentGroups() {
+    LongTable table = tables.instruments();
+    LoadQueue queue = loads;
+    for (int i = 0; i < newOrderCount; i++) {
+      PlannedRequest order = requests[newOrderIndexes[i]];
+      order.instrumentHash = table.hashKey(Instruments.toRowKey(order));
+      queue.addGroup(table, order.instrumentHash);
+    }
+  }
+
   private void addInstruments() {
     LongTable table = tables.instruments();
     LoadQueue queue = loads;
     for (int i = 0; i < newOrderCount; i++) {
       PlannedRequest order = requests[newOrderIndexes[i]];
-      order.instrumentRow = table.findCandidateRow(table.hashKey(Instruments.toRowKey(order)));
+      order.instrumentRow = table.findCandidateRow(order.instrumentHash);
       queue.addRow(table, order.instrumentRow);
     }
   }
@@ -154,6 +180,13 @@ final class BrokeragePrefetcher {
       order.valueHash =
           DuplicateWindows.hashValues(order, Instruments.toRowKey(order), order.getSideCode());
       queue.addGroup(table, table.hashKey(order.valueHash));
+    }
+  }
+
+  private void addControlGroups() {
+    LongTable table = tables.controls();
+    for (int i = 0; i < newOrderCount; i++) {
+      loads.addGroup(table, table.hashKey(requests[newOrderIndexes[i]].getAccount()));
     }
   }
 

@@ -1,9 +1,9 @@
 package dev.orderpipe.stages.risk;
 
-import dev.orderpipe.stages.table.LoadQueue;
 import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
 import dev.orderpipe.protocol.record.CancelDecisions;
+import dev.orderpipe.stages.table.LoadQueue;
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowCursor;
 

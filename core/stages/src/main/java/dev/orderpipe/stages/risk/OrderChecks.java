@@ -1,9 +1,5 @@
 package dev.orderpipe.stages.risk;
 
-import static dev.orderpipe.stages.risk.ControlField.COLLAR_BASIS_POINTS;
-import static dev.orderpipe.stages.risk.ControlField.MAX_DUPLICATES;
-import static dev.orderpipe.stages.risk.ControlField.MAX_QUANTITY;
-import static dev.orderpipe.stages.risk.ControlField.MAX_VALUE;
 
 import dev.orderpipe.protocol.OrderValues;
 import dev.orderpipe.protocol.Prices;

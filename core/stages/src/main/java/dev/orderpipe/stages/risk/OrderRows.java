@@ -214,7 +214,8 @@ class OrderRows extends RowCursor {
   final void setFillTotals(long quantity, long value) {
     beginChange();
     endChange(
-        writeValue(FILLED_QUANTITY, quantity) + writeValue(FILLED_VALUE, quantity == 0 ? 0 : value));
+        writeValue(FILLED_QUANTITY, quantity)
+            + writeValue(FILLED_VALUE, quantity == 0 ? 0 : value));
   }
 
   /** Returns 1 if its closing stores fill totals, and else 0, without a branch to mispredict. */

@@ -151,7 +151,9 @@ final class OrderRules {
   }
 
   private boolean selectCoveredPosition(long millionths) {
-    return position.selectShortPosition(ABSENT) && millionths > 0 && millionths <= position.getUnclaimedQuantity();
+    return position.selectShortPosition(ABSENT)
+        && millionths > 0
+        && millionths <= position.getUnclaimedQuantity();
   }
 
   /** Returns what a sell or a covering buy of the selected position reserves per share. */

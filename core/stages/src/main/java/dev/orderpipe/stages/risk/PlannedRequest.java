@@ -25,6 +25,7 @@ final class PlannedRequest extends ForwardedRequestReader {
 
   // These only pass from one loop of the prefetching to the next.
   int accountHash;
+  int instrumentHash;
   int positionHash;
   int replaceRow;
 

@@ -24,6 +24,8 @@ record RateWindow(int startColumn, int countColumn) {
   void countOrder(RowCursor row, long nowMicros) {
     row.beginChange();
     row.endChange(
-        getCount(row, nowMicros) == 0 ? writeFirstOrder(row, nowMicros) : row.writeSum(countColumn, 1));
+        getCount(row, nowMicros) == 0
+            ? writeFirstOrder(row, nowMicros)
+            : row.writeSum(countColumn, 1));
   }
 }

@@ -1,6 +1,5 @@
 package dev.orderpipe.stages.risk;
 
-import dev.orderpipe.stages.table.LoadQueue;
 import static dev.orderpipe.protocol.record.BatchLayout.RECORD_HEADER_BYTES;
 import static dev.orderpipe.protocol.record.BatchLayout.RUN_HEADER_BYTES;
 import static dev.orderpipe.stages.risk.ForwardedRequestReader.MAX_READ_DISTANCE;
@@ -8,6 +7,7 @@ import static dev.orderpipe.stages.table.LongTable.ABSENT;
 
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.ForwardedRequest;
+import dev.orderpipe.stages.table.LoadQueue;
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.Slabs;
 import dev.orderpipe.storage.block.RawMemory;
@@ -15,7 +15,8 @@ import java.util.Arrays;
 
 /**
  * Runs ahead of the rules: decodes a group of records, and loads the rows of their accounts and
- * orders into the processor cache. The {@link LoadQueue} is emptied once per dependent cache miss. It changes no state.
+ * orders into the processor cache. The {@link LoadQueue} is emptied once per dependent cache miss.
+ * It changes no state.
  */
 final class RequestPlanner {
   static final int MAX_GROUP_SIZE = 256;
@@ -71,11 +72,14 @@ final class RequestPlanner {
   int planGroup() {
     int count = readRequests();
     if (count > 0) {
-      if (loadIndexGroups(count)) {
-        loadIndexedAccounts(count);
-      }
-      loadOrders();
-      brokerage.prefetchGroup(count, namingCount);
+      addIndexGroups(count);
+      brokerage.addIndexGroups(count);
+      loads.loadAll();
+      addAccounts(count);
+      addOrders();
+      brokerage.addInstrumentsAndPositionGroups();
+      loads.loadAll();
+      brokerage.loadDependentRows(namingCount);
     }
     return count;
   }
@@ -120,29 +124,18 @@ final class RequestPlanner {
     return request.offset + RUN_HEADER_BYTES;
   }
 
-  /** Returns whether any account needs the index. */
-  private boolean loadIndexGroups(int count) {
+  private void addIndexGroups(int count) {
     PlannedRequest[] planned = requests;
     Accounts view = accounts;
-    LongTable accountRows = accountTable;
     LongTable orderRows = orderTable;
     int[] selection = namingIndexes;
     int selectedCount = 0;
-    int allRows = 0;
     LoadQueue queue = loads;
     for (int i = 0; i < count; i++) {
       PlannedRequest request = planned[i];
       request.keyHash = orderRows.hashKey(OrderRows.toRowKey(request.getKeyHigh()));
       queue.addGroup(orderRows, request.keyHash);
-      int row = view.getCachedRow(request.getAccount());
-      if (row == ABSENT) {
-        request.accountHash = accountRows.hashKey(request.getAccount());
-        queue.addGroup(accountRows, request.accountHash);
-      } else {
-        queue.addRow(accountRows, row);
-      }
-      allRows |= row;
-      request.accountRow = row;
+      request.accountHash = view.addLookup(queue, request.getAccount());
       request.orderRow = ABSENT;
       request.instrumentRow = ABSENT;
       request.positionRow = ABSENT;
@@ -151,24 +144,21 @@ final class RequestPlanner {
       selectedCount += PlannedRequest.countNaming(request.type);
     }
     namingCount = selectedCount;
-    queue.loadAll();
-    return allRows < 0;
   }
 
-  private void loadIndexedAccounts(int count) {
+  private void addAccounts(int count) {
     PlannedRequest[] planned = requests;
+    Accounts view = accounts;
     LongTable table = accountTable;
     LoadQueue queue = loads;
     for (int i = 0; i < count; i++) {
       PlannedRequest request = planned[i];
-      if (request.accountRow == ABSENT) {
-        request.accountRow = table.findCandidateRow(request.accountHash);
-        queue.addRow(table, request.accountRow);
-      }
+      request.accountRow = view.findCandidateRow(request.getAccount(), request.accountHash);
+      queue.addRow(table, request.accountRow);
     }
   }
 
-  private void loadOrders() {
+  private void addOrders() {
     PlannedRequest[] planned = requests;
     int[] selection = namingIndexes;
     LongTable table = orderTable;
@@ -178,6 +168,5 @@ final class RequestPlanner {
       request.orderRow = table.findCandidateRow(request.keyHash);
       queue.addRow(table, request.orderRow);
     }
-    queue.loadAll();
   }
 }

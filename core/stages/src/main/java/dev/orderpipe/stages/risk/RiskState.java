@@ -32,7 +32,8 @@ final class RiskState {
     expiry = new OrderExpiry(settings);
     division = new BudgetDivision(settings);
     groups = new Groups(tables.groups(), expiry);
-    accounts = new Accounts(tables.accounts(), settings, expiry, groups, firm);
+    accounts =
+        new Accounts(tables.accounts(), tables.accountRowCache(), settings, expiry, groups, firm);
     fills = new FillTotals(tables.fillTotals(), settings);
     instruments = new Instruments(tables.instruments(), settings);
     replaces = new Replaces(tables.replaces(), settings);

@@ -1,6 +1,5 @@
 package dev.orderpipe.stages.risk;
 
-import dev.orderpipe.stages.table.LoadQueue;
 import static dev.orderpipe.stages.risk.RiskSettings.ACCOUNTS_PER_GROUP;
 import static dev.orderpipe.stages.risk.RiskSettings.OPEN_ORDERS_PER_POSITION;
 import static dev.orderpipe.stages.risk.RiskSettings.OPEN_ORDERS_PER_RARE_ROW;
@@ -8,7 +7,9 @@ import static dev.orderpipe.stages.risk.RiskSettings.OPEN_ORDERS_PER_SIDE_ROW;
 import static dev.orderpipe.stages.risk.RiskSettings.POSITIONS_PER_ACCOUNT;
 import static dev.orderpipe.stages.table.LongTable.getBytesPerRow;
 
+import dev.orderpipe.stages.table.LoadQueue;
 import dev.orderpipe.stages.table.LongTable;
+import dev.orderpipe.stages.table.Slabs;
 import dev.orderpipe.stages.table.TableSet;
 
 /** The risk stage's tables, in the order of its snapshots. */
@@ -27,6 +28,7 @@ record RiskTables(
     LongTable shortFills,
     LongTable formerNames,
     LoadQueue loads,
+    Slabs accountRowCache,
     OrderOwners orderOwners) {
 
   static RiskTables create(TableSet tables) {
@@ -59,6 +61,7 @@ record RiskTables(
             .createTable(1, FormerNames.COLUMN_COUNT)
             .setUncountedRowCount(RecentRows.MAX_ROW_COUNT),
         tables.createLoadQueue(),
+        tables.createLongArray(),
         new OrderOwners(tables.createLongArray()));
   }
 

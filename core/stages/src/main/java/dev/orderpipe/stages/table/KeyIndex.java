@@ -24,7 +24,7 @@ class KeyIndex extends Rows {
   private static final int ENTRY_MASK = (1 << ENTRY_BITS) - 1;
   private static final int MAX_BUCKET_SIZE = BUCKET_CAPACITY / 2;
 
-  /** The hash has no further bits that {@link #hashKey} skews. */
+  /** The remaining bits of the hash select a group and a tag. */
   private static final int MAX_DEPTH = Integer.SIZE - ENTRY_BITS;
 
   /** A bucket's address is a multiple of its size, and so fits 32 bits. */
@@ -39,7 +39,10 @@ class KeyIndex extends Rows {
   private static final long OCCUPIED_BITS = LOWEST_TAG_BITS << (Byte.SIZE - 1);
   private static final int OVERFLOW_SHIFT = Long.SIZE - Byte.SIZE;
 
-  private static final long ONE_THIRD = (1L << 31) / 3;
+  /** The highest bits of a hash, from which {@link #hashKey} computes its skew. */
+  private static final int SKEW_BITS = 24;
+
+  private static final long ONE_THIRD = (1L << (Long.SIZE - 2 * SKEW_BITS)) / 3;
 
   private final long seed;
 
@@ -86,7 +89,9 @@ class KeyIndex extends Rows {
   public final int hashKey(long key) {
     long product = (key ^ seed) * RowHasher.MULTIPLIER;
     product = (product ^ (product >>> Integer.SIZE)) * RowHasher.MULTIPLIER;
-    return (skewFraction(product >>> 33) & ~ENTRY_MASK) | ((int) (product >>> 20) & ENTRY_MASK);
+    long fraction = product >>> (Long.SIZE - SKEW_BITS);
+    long skew = fraction * ((1L << SKEW_BITS) - fraction) * ONE_THIRD;
+    return (int) ((product - skew) >>> Integer.SIZE);
   }
 
   /** Removes all keys, and creates the buckets that {@code expectedSize} keys would have split. */
@@ -312,7 +317,9 @@ class KeyIndex extends Rows {
     }
   }
 
-  /** The inverse of {@link #skewFraction} gives the share of the keys that have the prefix. */
+  /**
+   * The inverse of the skew of {@link #hashKey} gives the share of the keys that have the prefix.
+   */
   private static boolean isSplitExpected(int prefix, int depth, int expectedSize) {
     double width = 3.0 / (1 << depth);
     double share = Math.sqrt(1 + (prefix + 1) * width) - Math.sqrt(1 + prefix * width);
@@ -350,11 +357,6 @@ class KeyIndex extends Rows {
 
   private long getBucketAddress(int ordinal) {
     return groups.getUnitAddress(ordinal * BUCKET_GROUPS);
-  }
-
-  /** Maps a fraction of 31 bits to one of 32 bits. */
-  private static int skewFraction(long fraction) {
-    return (int) ((((fraction * ((2L << 31) + fraction)) >>> 31) * ONE_THIRD) >>> 30);
   }
 
   private static int getPrefix(int hash, int depth) {

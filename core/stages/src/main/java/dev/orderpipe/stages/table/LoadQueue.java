@@ -53,7 +53,7 @@ public final class LoadQueue {
     length = 0;
   }
 
-  private void addAddress(long address) {
+  public void addAddress(long address) {
     RawMemory.putLong(start + (length & OFFSET_MASK), address);
     length += Long.BYTES;
   }

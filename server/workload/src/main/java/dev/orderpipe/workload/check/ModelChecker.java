@@ -1,6 +1,5 @@
 package dev.orderpipe.workload.check;
 
-import dev.orderpipe.workload.model.ModelPrefetcher;
 import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.partition.PartitionMap;
@@ -15,6 +14,7 @@ import dev.orderpipe.workload.history.Answer;
 import dev.orderpipe.workload.model.AccountSnapshot;
 import dev.orderpipe.workload.model.BrokerModel;
 import dev.orderpipe.workload.model.ModelAccount;
+import dev.orderpipe.workload.model.ModelPrefetcher;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

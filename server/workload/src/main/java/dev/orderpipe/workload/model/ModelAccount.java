@@ -1,11 +1,10 @@
 package dev.orderpipe.workload.model;
 
-import java.util.Arrays;
 import dev.orderpipe.protocol.record.AccountStatus;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,9 +80,9 @@ public final class ModelAccount {
   /** Omits the positions that are 0. */
   public List<ModelPosition.State> listPositions() {
     return streamPositions()
-            .flatMap(ModelPosition::streamSides)
-            .filter(side -> side.quantity() != 0)
-            .toList();
+        .flatMap(ModelPosition::streamSides)
+        .filter(side -> side.quantity() != 0)
+        .toList();
   }
 
   public List<ModelOrder> listOpenOrders() {
@@ -114,7 +113,8 @@ public final class ModelAccount {
     firm.addExposure(-exposure);
     firm = controls.firmExposure;
     firm.addExposure(exposure);
-    streamPositions().forEach(position -> position.symbol = controls.getSymbol(position.symbol.name));
+    streamPositions()
+        .forEach(position -> position.symbol = controls.getSymbol(position.symbol.name));
   }
 
   boolean isAvailable(long amount) {

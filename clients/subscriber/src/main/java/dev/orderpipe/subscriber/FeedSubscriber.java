@@ -1,8 +1,8 @@
 package dev.orderpipe.subscriber;
 
 import dev.orderpipe.protocol.partition.Split;
-import dev.orderpipe.subscriber.PartitionFeed.Batch;
 import dev.orderpipe.subscriber.PartitionFeed.Item;
+import dev.orderpipe.subscriber.PartitionFeed.ReadResult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -40,10 +40,10 @@ public final class FeedSubscriber implements AutoCloseable {
   /** Null if this subscriber reads the children itself. */
   private final @Nullable Consumer<Split> splitListener;
 
-  /** The batch at whose item with {@link #nextItemIndex} a handler has thrown. */
-  private @Nullable Batch unfinishedBatch;
+  /** While one poll passes the items of a partition: the positions of the others, once needed. */
+  private @Nullable List<FeedPosition> otherPositions;
 
-  private int nextItemIndex;
+  private int eventCount;
 
   private FeedSubscriber(FeedAccess access, @Nullable Consumer<Split> splitListener) {
     this.access = access;
@@ -94,22 +94,20 @@ public final class FeedSubscriber implements AutoCloseable {
    *     to this position
    */
   public int poll(FeedHandler handler) throws IOException {
-    Batch batch = unfinishedBatch == null ? merger.pollBatch() : unfinishedBatch;
-    if (batch == null) {
-      return 0;
+    eventCount = 0;
+    otherPositions = null;
+    ReadResult result = merger.pollItems(item -> passItem(item, handler));
+    if (result == null) {
+      return eventCount;
     }
-    unfinishedBatch = batch;
-    Progress progress = Objects.requireNonNull(progressByPartition.get(batch.end().partition()));
-    progress.lastKnownSequence = batch.lastKnownSequence();
-    progress.outageCause = batch.outageCause();
-    int eventCount = passItems(batch, progress, handler);
-    progress.position = batch.end();
-    unfinishedBatch = null;
-    nextItemIndex = 0;
-    return switch (batch.failure()) {
+    Progress progress = getProgress(result.position());
+    progress.position = result.position();
+    progress.lastKnownSequence = result.lastKnownSequence();
+    progress.outageCause = result.outageCause();
+    return switch (result.failure()) {
       case null -> eventCount;
       case IOException failure -> throw failure;
-      default -> throw (RuntimeException) batch.failure();
+      default -> throw (RuntimeException) result.failure();
     };
   }
 
@@ -181,23 +179,25 @@ public final class FeedSubscriber implements AutoCloseable {
     }
   }
 
-  private int passItems(Batch batch, Progress progress, FeedHandler handler) throws IOException {
-    int eventCount = 0;
-    List<FeedPosition> others = listOtherPositions(batch.end().partition());
-    for (; nextItemIndex < batch.items().size(); nextItemIndex++) {
-      Item item = batch.items().get(nextItemIndex);
-      FeedEvent event = item.event();
-      if (event == null) {
-        passSplit(Objects.requireNonNull(item.split()), /* skipsToOldest= */ false);
-        others = listOtherPositions(batch.end().partition());
-      } else {
-        event.position = others.isEmpty() ? item.position() : item.position().withOthers(others);
-        handler.onEvent(event);
-        eventCount++;
+  private void passItem(Item item, FeedHandler handler) throws IOException {
+    FeedEvent event = item.event();
+    if (event == null) {
+      passSplit(Objects.requireNonNull(item.split()), /* skipsToOldest= */ false);
+      otherPositions = null;
+    } else {
+      if (otherPositions == null) {
+        otherPositions = listOtherPositions(item.position().partition());
       }
-      progress.position = item.position();
+      event.position =
+          otherPositions.isEmpty() ? item.position() : item.position().withOthers(otherPositions);
+      handler.onEvent(event);
+      eventCount++;
     }
-    return eventCount;
+    getProgress(item.position()).position = item.position();
+  }
+
+  private Progress getProgress(FeedPosition position) {
+    return Objects.requireNonNull(progressByPartition.get(position.partition()));
   }
 
   private List<FeedPosition> listOtherPositions(int partition) {

@@ -18,14 +18,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads the events and splits of one partition, a batch at a time. One thread at a time may use it.
- */
+/** Reads the events and splits of one partition. One thread at a time may use it. */
 final class PartitionFeed implements Closeable {
   static final int MAX_WAIT_MS = 100;
 
@@ -35,15 +32,19 @@ final class PartitionFeed implements Closeable {
   /** An event, or else a split of this partition. {@code position} follows it. */
   record Item(FeedPosition position, @Nullable FeedEvent event, @Nullable Split split) {}
 
+  /** An item for which it throws is passed again by the next read. */
+  interface ItemHandler {
+    void onItem(Item item) throws IOException;
+  }
+
   /**
    * The result of one read.
    *
-   * @param end follows the items, and the records after them that are neither
-   * @param failure what has ended the read after the items
+   * @param position follows the items, and the records after them that are neither
+   * @param failure what has ended the read
    */
-  record Batch(
-      List<Item> items,
-      FeedPosition end,
+  record ReadResult(
+      FeedPosition position,
       long lastKnownSequence,
       @Nullable String outageCause,
       @Nullable Exception failure) {}
@@ -118,12 +119,11 @@ final class PartitionFeed implements Closeable {
   }
 
   /** Waits up to {@link #MAX_WAIT_MS} for a record, or longer in an outage. */
-  Batch readBatch() throws InterruptedIOException {
-    List<Item> items = new ArrayList<>();
+  ReadResult readItems(ItemHandler handler) throws InterruptedIOException {
     String outageCause = null;
     Exception failure = null;
     try {
-      getReader().pollRecords(MAX_WAIT_MS, entry -> addItem(entry, items));
+      getReader().pollRecords(MAX_WAIT_MS, entry -> passItem(entry, handler));
       outageCause = getReader().getOutageCause();
     } catch (OutageException e) {
       outageCause = e.getMessage();
@@ -133,12 +133,8 @@ final class PartitionFeed implements Closeable {
     if (outageCause != null) {
       waitBeforeRetry();
     }
-    return new Batch(
-        items,
-        getPosition(),
-        reader == null ? 0 : reader.getLastKnownSequence(),
-        outageCause,
-        failure);
+    return new ReadResult(
+        getPosition(), reader == null ? 0 : reader.getLastKnownSequence(), outageCause, failure);
   }
 
   @Override
@@ -170,7 +166,7 @@ final class PartitionFeed implements Closeable {
     return reader;
   }
 
-  private void addItem(DecidedEntry entry, List<Item> items) throws OutageException {
+  private void passItem(DecidedEntry entry, ItemHandler handler) throws IOException {
     BatchReader record = entry.getRecord();
     FeedEvent event =
         decoder.decodeEvent(
@@ -180,14 +176,14 @@ final class PartitionFeed implements Closeable {
         event.range =
             fetchSplits(event.getSequence()).computeRange(start.partition(), event.getSequence());
       }
-      items.add(new Item(event.getPosition(), event, null));
+      handler.onItem(new Item(event.getPosition(), event, null));
     } else if (record.getSessionId() == Sessions.SEQUENCER
         && !record.isLegacy()
         && record.getRecordType() == RecordType.SPLIT_COMMITTED) {
       SplitCommit commit = SplitCommit.decodeRecord(record);
       if (!commit.isChild()) {
         fetchSplits(record.getSequence());
-        items.add(
+        handler.onItem(
             new Item(
                 new FeedPosition(
                     start.clusterId(), start.partition(), record.getSequence(), entry.getDigest()),

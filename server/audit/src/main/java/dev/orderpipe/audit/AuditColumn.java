@@ -9,8 +9,10 @@ import java.math.BigDecimal;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of an export, in their order. */
@@ -50,6 +52,8 @@ enum AuditColumn {
 
   private static final Set<AuditColumn> FREE_TEXT =
       EnumSet.of(ID, ORDER_ID, SYMBOL, OPERATOR, CAUSE, CLIENT, TRADER);
+
+  private static final Map<Enum<?>, String> TEXTS_BY_CONSTANT = new ConcurrentHashMap<>();
 
   private final String header = name().toLowerCase(Locale.ROOT);
 
@@ -134,6 +138,6 @@ enum AuditColumn {
   private static @Nullable String formatConstant(@Nullable Enum<?> constant) {
     return constant == null || constant == Side.NULL_VAL
         ? null
-        : constant.name().toLowerCase(Locale.ROOT);
+        : TEXTS_BY_CONSTANT.computeIfAbsent(constant, key -> key.name().toLowerCase(Locale.ROOT));
   }
 }

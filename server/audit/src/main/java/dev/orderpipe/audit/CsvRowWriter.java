@@ -3,6 +3,7 @@ package dev.orderpipe.audit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.orderpipe.subscriber.FeedEvent;
+import java.io.BufferedOutputStream;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -22,24 +23,41 @@ final class CsvRowWriter implements RowWriter {
   private final Writer writer;
 
   CsvRowWriter(OutputStream output) throws IOException {
-    writer = new BufferedWriter(new OutputStreamWriter(output, UTF_8));
+    writer =
+        new BufferedWriter(
+            new OutputStreamWriter(new BufferedOutputStream(output, 1 << 16), UTF_8));
     Exports.CSV_FORMAT.printRecord(writer, AuditColumn.ALL.toArray());
   }
 
   @Override
   public void writeRow(FeedEvent event) throws IOException {
     @Nullable Object[] values = row.computeValues(event);
+    line.setLength(0);
     for (int index = 0; index < values.length; index++) {
-      if (values[index] instanceof String text && AuditColumn.ALL.get(index).isFreeText()) {
-        values[index] = spreadsheet.protectText(text);
-      } else if (values[index] instanceof String name
-          && AuditColumn.ALL.get(index) == AuditColumn.ACCOUNT) {
-        values[index] = spreadsheet.protectAccountName(name);
+      switch (values[index]) {
+        case null -> {}
+        case Long number -> line.append(number.longValue());
+        case String text -> appendText(AuditColumn.ALL.get(index), text);
+        case Object other -> line.append(other);
+      }
+      line.append(index == values.length - 1 ? '\n' : ',');
+    }
+    writer.append(line);
+  }
+
+  /** Commons CSV takes a third of an export's time, so it gets only texts that may need quotes. */
+  private void appendText(AuditColumn column, String text) throws IOException {
+    String cell =
+        column.isFreeText()
+            ? spreadsheet.protectText(text)
+            : column == AuditColumn.ACCOUNT ? spreadsheet.protectAccountName(text) : text;
+    for (int index = 0; index < cell.length(); index++) {
+      if (cell.charAt(index) <= '#' || cell.charAt(index) == ',') {
+        Exports.CSV_FORMAT.print(cell, line, /* newRecord= */ true);
+        return;
       }
     }
-    line.setLength(0);
-    Exports.CSV_FORMAT.printRecord(line, values);
-    writer.append(line);
+    line.append(cell);
   }
 
   @Override

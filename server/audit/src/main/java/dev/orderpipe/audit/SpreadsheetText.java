@@ -40,7 +40,10 @@ public final class SpreadsheetText {
   private final Matcher convertibleName = CONVERTIBLE_NAME.matcher("");
 
   public String protectText(String text) {
-    return mayBeValue(text, 0) && convertibleText.reset(text).lookingAt() ? "'" + text : text;
+    boolean startsWithDigit = !text.isEmpty() && text.charAt(0) >= '0' && text.charAt(0) <= '9';
+    return startsWithDigit || (mayBeValue(text, 0) && convertibleText.reset(text).lookingAt())
+        ? "'" + text
+        : text;
   }
 
   /** Leaves a name such as {@code 5DB-10042-1} unchanged, because files are joined on it. */

@@ -34,7 +34,8 @@ final class ParallelRowParser {
   }
 
   /** Each row is its time, the offset of its end, and its encoding. */
-  private record Rows(ByteBuffer entries, long lineCount) {}
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Rows(byte[] entries, int length, long lineCount) {}
 
   private record Chunk(String text, CompletableFuture<Optional<Rows>> rows) {}
 
@@ -64,7 +65,7 @@ final class ParallelRowParser {
         if (rows == null) {
           rows = parseInOrder(chunk.text, lineNumber, threads);
         }
-        passRows(rows.entries, handler);
+        passRows(rows, handler);
         lineNumber += rows.lineCount;
       }
     }
@@ -122,12 +123,13 @@ final class ParallelRowParser {
       ByteArrays.putInt(entries, offset + Long.BYTES, end);
       offset = end;
     }
-    return new Rows(ByteBuffer.wrap(entries, 0, offset), table.getLineNumber() - firstLineNumber);
+    return new Rows(entries, offset, table.getLineNumber() - firstLineNumber);
   }
 
-  private static void passRows(ByteBuffer entries, RowHandler handler) throws IOException {
-    byte[] bytes = entries.array();
-    for (int offset = 0, end = entries.limit(), rowEnd; offset < end; offset = rowEnd) {
+  private static void passRows(Rows rows, RowHandler handler) throws IOException {
+    byte[] bytes = rows.entries;
+    ByteBuffer entries = ByteBuffer.wrap(bytes);
+    for (int offset = 0, end = rows.length, rowEnd; offset < end; offset = rowEnd) {
       rowEnd = ByteArrays.getInt(bytes, offset + Long.BYTES);
       handler.onRow(
           ByteArrays.getLong(bytes, offset),

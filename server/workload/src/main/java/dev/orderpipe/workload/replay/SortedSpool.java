@@ -49,7 +49,11 @@ final class SortedSpool implements Closeable {
     int length = content.remaining();
     recordOffsets.addInt(offset);
     System.arraycopy(
-        content.array(), content.position(), chunk.array(), offset + HEADER_BYTES, length);
+        content.array(),
+        content.arrayOffset() + content.position(),
+        chunk.array(),
+        offset + HEADER_BYTES,
+        length);
     chunk
         .putLong(offset, key)
         .putShort(offset + Long.BYTES, (short) length)

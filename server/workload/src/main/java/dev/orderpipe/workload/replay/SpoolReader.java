@@ -80,7 +80,7 @@ final class SpoolReader {
     void copyRecordTo(ByteBuffer target) {
       int length = buffer.getShort(buffer.position() + Long.BYTES);
       int offset = buffer.position() + SortedSpool.HEADER_BYTES;
-      System.arraycopy(buffer.array(), offset, target.array(), 0, length);
+      System.arraycopy(buffer.array(), offset, target.array(), target.arrayOffset(), length);
       target.clear().limit(length);
       buffer.position(offset + length);
     }

@@ -31,8 +31,9 @@ final class SpooledRow {
 
   /** Completes the encoded row at the position of {@code encoded}, and returns its gateway ID. */
   static int putRowNumber(ByteBuffer encoded, long rowNumber) {
-    long gatewayId = ByteArrays.getLong(encoded.array(), encoded.position());
-    ByteArrays.putLong(encoded.array(), encoded.position(), rowNumber << GATEWAY_BITS | gatewayId);
+    int start = encoded.arrayOffset() + encoded.position();
+    long gatewayId = ByteArrays.getLong(encoded.array(), start);
+    ByteArrays.putLong(encoded.array(), start, rowNumber << GATEWAY_BITS | gatewayId);
     return (int) gatewayId;
   }
 
@@ -40,7 +41,7 @@ final class SpooledRow {
   SpooledRow readFrom(SpoolReader rows) throws IOException {
     ByteBuffer content = rows.readNext();
     bytes = content.array();
-    offset = content.position();
+    offset = content.arrayOffset() + content.position();
     long word = ByteArrays.getLong(bytes, offset);
     rowNumber = word >>> GATEWAY_BITS;
     gatewayId = (char) word;

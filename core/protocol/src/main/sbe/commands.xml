@@ -150,4 +150,14 @@
     <data name="operator" id="4" type="Utf8"/>
     <data name="cause" id="5" type="Utf8"/>
   </sbe:message>
+
+  <!-- See KeyChange. Only the sequencers use it. The stages accept it and change nothing. -->
+  <sbe:message name="ChangeKeys" id="113">
+    <field name="action" id="1" type="uint8"/>
+    <field name="principal" id="2" type="uint16"/>
+    <field name="number" id="3" type="int32"/>
+    <data name="operator" id="4" type="Utf8"/>
+    <data name="cause" id="5" type="Utf8"/>
+    <data name="name" id="6" type="Utf8"/>
+  </sbe:message>
 </sbe:messageSchema>

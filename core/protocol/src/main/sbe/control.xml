@@ -236,6 +236,7 @@
     <field name="principal" id="2" type="uint16"/>
     <field name="address" id="3" type="IpAddress"/>
     <field name="port" id="4" type="uint16"/>
+    <field name="keyIssue" id="5" type="uint8"/>
   </sbe:message>
 
   <!-- Order replica to sequencers: the session's requests cause too many file reads. -->

@@ -19,7 +19,8 @@
   <sbe:message name="Envelope" id="90" description="Starts every packet and bulk message">
     <field name="formatVersion" id="1" type="uint8" description="Of this layout. Always the first byte"/>
     <field name="version" id="21" type="uint8" description="Of the messages; see ActiveVersion"/>
-    <field name="keyId" id="22" type="uint8" description="Names the key of the tag. Always 0"/>
+    <field name="keyId" id="22" type="uint8" description="The lowest byte of the key's generation"/>
+    <field name="keyIssue" id="23" type="uint8" description="See KeyTable"/>
     <field name="clusterId" id="2" type="int64"/>
     <field name="partition" id="3" type="uint16"/>
     <field name="source" id="4" type="uint16" description="An endpoint: a node or a client"/>

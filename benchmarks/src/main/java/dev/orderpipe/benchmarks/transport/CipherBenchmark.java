@@ -56,7 +56,8 @@ public final class CipherBenchmark {
   }
 
   private void measureSyntheticIv(Environment environment) throws GeneralSecurityException {
-    GmacAuthenticator gmac = new GmacAuthenticator(environment, key);
+    GmacAuthenticator gmac =
+        new GmacAuthenticator(environment.createNativeGmac(), environment.createSha256(), key);
     SivCipher cipher = new SivCipher(Primitives.create(environment), key, "benchmark");
     measureSealer(
         "openssl_ctr_alone", length -> cipher.applyKeystream(data, 0, HEADER_BYTES, length));

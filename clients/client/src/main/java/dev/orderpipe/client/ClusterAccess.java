@@ -1,6 +1,6 @@
 package dev.orderpipe.client;
 
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
@@ -14,7 +14,7 @@ import java.nio.file.Path;
  * @param principal the gateway ID, or {@link Principals#OPERATOR}
  * @param key the key of {@code principal}
  */
-public record ClusterAccess(ClusterConfig config, int principal, Key key) {
+public record ClusterAccess(ClusterConfig config, int principal, KeySource key) {
   public ClusterAccess {
     Principals.requireValid(principal);
   }
@@ -39,10 +39,18 @@ public record ClusterAccess(ClusterConfig config, int principal, Key key) {
 
   /** Reads {@code cluster.toml} and the operator key. Operator sessions never fence each other. */
   public static ClusterAccess readOperator(Path clusterDirectory) throws IOException {
+    return readOperator(clusterDirectory, System.getProperty("user.name", ""));
+  }
+
+  /** Like {@link #readOperator(Path)}, with the key of the operator {@code name} if that exists. */
+  public static ClusterAccess readOperator(Path clusterDirectory, String name) throws IOException {
     ClusterDirectory directory = new ClusterDirectory(clusterDirectory);
     return new ClusterAccess(
-        directory.readConfig(),
-        Principals.OPERATOR,
-        directory.getKeyFiles().readClientKey(Principals.OPERATOR));
+        directory.readConfig(), Principals.OPERATOR, directory.getKeyFiles().readOperatorKey(name));
+  }
+
+  /** A key that replaces a revoked one cannot share a {@link GatewayConnection}. */
+  boolean hasFirstIssue() {
+    return key.openKeyring(principal).getKeys().issue() == 0;
   }
 }

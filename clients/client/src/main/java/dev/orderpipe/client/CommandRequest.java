@@ -10,6 +10,7 @@ import dev.orderpipe.protocol.Prices;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.TextField;
 import dev.orderpipe.protocol.VersionRange;
+import dev.orderpipe.protocol.auth.KeyChange;
 import dev.orderpipe.protocol.record.ActivateVersionEncoder;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.ControlQueryEncoder;
@@ -18,6 +19,7 @@ import dev.orderpipe.protocol.record.ExposureLimitEncoder;
 import dev.orderpipe.protocol.record.GatewayRejectionEncoder;
 import dev.orderpipe.protocol.record.InstrumentEncoder;
 import dev.orderpipe.protocol.record.InstrumentStatus;
+import dev.orderpipe.protocol.record.KeyChangeCodec;
 import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.protocol.record.KillSwitchEncoder;
 import dev.orderpipe.protocol.record.MaxPriceAgeEncoder;
@@ -291,5 +293,14 @@ public abstract sealed class CommandRequest extends RequestRecord permits Reques
     MaxPriceAgeEncoder command = new MaxPriceAgeEncoder().wrap(record, BODY_OFFSET);
     command.milliseconds((int) maxAge.toMillis()).operator(operator).cause(cause);
     return finishRecord(RecordType.MAX_PRICE_AGE, command.encodedLength(), 0);
+  }
+
+  /** Makes this an operator command that changes which keys one partition accepts. */
+  public Request setKeyChange(KeyChange change, String operator, String cause) {
+    Arguments.checkOperatorAndShortCause(operator, cause);
+    return finishRecord(
+        RecordType.CHANGE_KEYS,
+        KeyChangeCodec.encodeChange(change, operator, cause, record, BODY_OFFSET),
+        0);
   }
 }

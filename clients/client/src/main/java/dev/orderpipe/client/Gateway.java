@@ -4,6 +4,7 @@ import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.auth.KeyRevokedException;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.partition.PartitionMap;
@@ -226,6 +227,14 @@ public final class Gateway implements Agent, AutoCloseable {
   }
 
   /**
+   * Returns whether an operator has revoked the key. This gateway has then closed itself, and
+   * refuses requests with {@link Reason#KEY_REVOKED}.
+   */
+  public boolean isKeyRevoked() {
+    return closeReason == Reason.KEY_REVOKED;
+  }
+
+  /**
    * Returns whether the cluster lacks decisions that this gateway has received. This gateway has
    * then closed itself, and refuses requests with {@link Reason#DECISIONS_LOST}.
    */
@@ -413,6 +422,14 @@ public final class Gateway implements Agent, AutoCloseable {
           refusal.getKind() == SessionRefusedException.Kind.GATEWAY_IN_USE
               ? Reason.FENCED
               : Reason.CLOSED;
+    }
+    if (closeReason == null && getClient(partition).isKeyRevoked()) {
+      int owner = access.key().openKeyring(access.principal()).getPrincipal();
+      refusal =
+          new SessionRefusedException(
+              SessionRefusedException.Kind.KEY_REVOKED,
+              KeyRevokedException.describeRevocation(owner));
+      closeReason = Reason.KEY_REVOKED;
     }
     String mismatch = getClient(partition).getSettingsMismatch();
     if (closeReason == null && mismatch != null) {

@@ -3,7 +3,7 @@ package dev.orderpipe.client;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Ranges;
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.PartitionConfig;
@@ -185,7 +185,7 @@ public final class GatewayConnection implements Agent, AutoCloseable {
 
   private void addLink(ClusterConfig linkConfig) {
     int principal = accesses.getFirst().principal();
-    List<Key> keys = accesses.stream().map(ClusterAccess::key).toList();
+    List<KeySource> keys = accesses.stream().map(ClusterAccess::key).toList();
     Transport transport =
         Transport.forClients(
             environment,
@@ -225,6 +225,8 @@ public final class GatewayConnection implements Agent, AutoCloseable {
   private static boolean canExtendRange(List<ClusterAccess> range, ClusterAccess next) {
     ClusterAccess last = range.getLast();
     return last.principal() != Principals.OPERATOR
+        && last.hasFirstIssue()
+        && next.hasFirstIssue()
         && next.principal() == last.principal() + 1
         && next.config().clusterId() == last.config().clusterId()
         && range.size() < Transport.MAX_RANGE_SIZE;

@@ -300,6 +300,10 @@ final class PartitionClient {
     return sequencers.hasLowDisk();
   }
 
+  boolean isKeyRevoked() {
+    return transport.isKeyRevoked(context.access().principal());
+  }
+
   boolean isFenced() {
     return session.isLost() || holderCheck.isSuperseded(nowNs);
   }

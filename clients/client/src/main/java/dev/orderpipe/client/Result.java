@@ -254,7 +254,7 @@ public final class Result {
   }
 
   /** Returns null unless this summarizes a {@link Broadcast}. */
-  @Nullable List<Result> getPartitionResults() {
+  public @Nullable List<Result> getPartitionResults() {
     return partitionResults;
   }
 

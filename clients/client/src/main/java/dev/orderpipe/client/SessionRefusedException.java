@@ -11,7 +11,9 @@ public final class SessionRefusedException extends ConnectException {
     /** The log does not record a test cluster, and {@code testClusterOnly} is true. */
     NOT_A_TEST_CLUSTER,
     /** A fixed setting of this {@code cluster.toml} differs from that of the running cluster. */
-    CONFIGURATION_MISMATCH
+    CONFIGURATION_MISMATCH,
+    /** An operator has revoked the key. */
+    KEY_REVOKED
   }
 
   private final Kind kind;

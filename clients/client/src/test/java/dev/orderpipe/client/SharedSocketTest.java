@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.PeerKeys;
+import dev.orderpipe.protocol.auth.Primitives;
 import dev.orderpipe.protocol.slot.SlotCiphers;
 import dev.orderpipe.protocol.slot.SlotDatagram;
 import dev.orderpipe.protocol.slot.SlotMessage;
@@ -31,8 +33,14 @@ class SharedSocketTest {
     DatagramSocket receiver = openSocket("gateway");
     Key key = Key.generate(simulation.createRandom());
     byte[] data =
-        new SlotDatagram(partition, GATEWAY_ID, new SlotMessage.TableUpdate(SlotTable.INITIAL))
-            .encode(/* clusterId= */ 1, new SlotCiphers(_ -> key));
+        new SlotDatagram(
+                partition, GATEWAY_ID, 0, 0, new SlotMessage.TableUpdate(SlotTable.INITIAL))
+            .encode(
+                /* clusterId= */ 1,
+                /* siteId= */ 1,
+                new SlotCiphers(
+                    Primitives.createPortable(),
+                    new PeerKeys(List.of(key.openKeyring(GATEWAY_ID)))));
 
     try (SharedSocket socket = new SharedSocket(receiver, () -> PARTITION_COUNT, partitions::add)) {
       openSocket("node").send(receiver.getLocalAddress(), data, 0, data.length);

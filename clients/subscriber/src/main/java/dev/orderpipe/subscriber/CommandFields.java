@@ -10,6 +10,7 @@ import dev.orderpipe.protocol.record.EndOfDayDecoder;
 import dev.orderpipe.protocol.record.ExposureLimitDecoder;
 import dev.orderpipe.protocol.record.InstrumentDecoder;
 import dev.orderpipe.protocol.record.InstrumentStatus;
+import dev.orderpipe.protocol.record.KeyChangeCodec;
 import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.protocol.record.KillSwitchClient;
 import dev.orderpipe.protocol.record.KillSwitchDecoder;
@@ -97,6 +98,12 @@ final class CommandFields {
                 VERSION);
     putOrigin(command.operator(), command.cause(), event);
     event.setting = "version=" + command.version();
+  }
+
+  static void putKeyChange(BatchReader record, FeedEvent event) {
+    var command = KeyChangeCodec.wrapRecord(record);
+    putOrigin(command.operator(), command.cause(), event);
+    event.setting = KeyChangeCodec.decodeChange(record).describeChange();
   }
 
   static void putInstrument(BatchReader record, FeedEvent event) {

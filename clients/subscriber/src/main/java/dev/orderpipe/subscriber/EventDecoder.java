@@ -65,7 +65,7 @@ public final class EventDecoder {
             reason,
             originalSequence);
     event.timestampMicros = record.getTimestampMicros();
-    event.gatewayId = Sessions.getPrincipal(record.getSessionId());
+    event.gatewayId = Sessions.isGateway(record.getSessionId()) ? record.getSessionId() : 0;
     if (record.isLegacy()) {
       legacy.putFields(record, event);
     } else {
@@ -89,6 +89,7 @@ public final class EventDecoder {
       case ORDER_LIMIT -> CommandFields.putOrderLimit(record, event);
       case RESIZE -> CommandFields.putResize(record, event);
       case ACTIVATE_VERSION -> CommandFields.putActivateVersion(record, event);
+      case CHANGE_KEYS -> CommandFields.putKeyChange(record, event);
       case INSTRUMENT -> CommandFields.putInstrument(record, event);
       case EXPOSURE_LIMIT -> CommandFields.putExposureLimit(record, event);
       case THROTTLE -> CommandFields.putThrottle(record, event);

@@ -33,6 +33,8 @@ public enum EventType {
   THROTTLE,
   VENUE_CONFIRMATION,
   MAX_PRICE_AGE,
+  /** A key was revoked or issued, or a generation activated or retired; see the setting. */
+  CHANGE_KEYS,
   /** A site started to decide, in a switchover, a promotion or a restore; see the setting. */
   TIMELINE_STARTED,
   /** An operator lifted the block that follows a data loss, for operators or for everyone. */

@@ -1,7 +1,7 @@
 package dev.orderpipe.subscriber;
 
 import dev.orderpipe.protocol.Ranges;
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.partition.PartitionMap;
@@ -9,7 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /** Where a cluster is, and the key that reads its feed and can do nothing else. */
-public record FeedAccess(ClusterConfig config, Key feedKey) {
+public record FeedAccess(ClusterConfig config, KeySource feedKey) {
   /** Reads {@code cluster.toml} and {@code keys/feed.key}. */
   public static FeedAccess read(Path clusterDirectory) throws IOException {
     ClusterDirectory directory = new ClusterDirectory(clusterDirectory);

@@ -9,6 +9,10 @@ public final class Limits {
   private static final int MIN_PACKET_BYTES = 25_000;
 
   public static final int MAX_GATEWAY_ID = 1000;
+
+  /** The most operators that can have a valid key of their own at once. */
+  public static final int MAX_NAMED_OPERATORS = 64;
+
   public static final int MAX_ACCOUNTS = 1_000_000_000;
   public static final int MAX_OPEN_ORDERS = 1_000_000_000;
   public static final int MAX_ID_LENGTH = 64;

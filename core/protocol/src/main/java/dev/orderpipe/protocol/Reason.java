@@ -114,6 +114,8 @@ public enum Reason {
   CLOSED(52, REFUSED),
   /** The cluster lacks decisions that this gateway has received: it was reverted or restored. */
   DECISIONS_LOST(60, REFUSED),
+  /** An operator has revoked the key of this gateway or operator. */
+  KEY_REVOKED(57, REFUSED),
   /**
    * After a data loss, no new order, replace or withdrawal executes until an operator has
    * reconciled.

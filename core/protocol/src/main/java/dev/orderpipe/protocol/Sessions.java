@@ -6,10 +6,16 @@ public final class Sessions {
   public static final int SEQUENCER = 0;
 
   public static final int FIRST_OPERATOR = Limits.MAX_GATEWAY_ID + 1;
+
+  /** The sessions of the shared operator key. Those of the named operators follow them. */
   public static final int OPERATOR_COUNT = 256;
 
+  private static final int FIRST_NAMED_OPERATOR = FIRST_OPERATOR + OPERATOR_COUNT;
+  private static final int SESSIONS_PER_NAMED_OPERATOR = 8;
+
   /** Every session ID is below this. */
-  public static final int COUNT = FIRST_OPERATOR + OPERATOR_COUNT;
+  public static final int COUNT =
+      FIRST_NAMED_OPERATOR + Limits.MAX_NAMED_OPERATORS * SESSIONS_PER_NAMED_OPERATOR;
 
   private Sessions() {}
 
@@ -17,8 +23,13 @@ public final class Sessions {
     return sessionId > SEQUENCER && sessionId < FIRST_OPERATOR;
   }
 
-  /** Returns the client principal whose key authenticates the session: 0 for an operator. */
+  /** Returns the client principal whose key authenticates the session. */
   public static int getPrincipal(int sessionId) {
-    return isGateway(sessionId) ? sessionId : 0;
+    if (sessionId < FIRST_NAMED_OPERATOR) {
+      return isGateway(sessionId) ? sessionId : 0;
+    }
+    return Limits.MAX_GATEWAY_ID
+        + 1
+        + (sessionId - FIRST_NAMED_OPERATOR) / SESSIONS_PER_NAMED_OPERATOR;
   }
 }

@@ -11,6 +11,7 @@ import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.MessageSink;
 import dev.orderpipe.io.Network;
 import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.transport.SlotChannel;
 import dev.orderpipe.recorder.store.RecordFile;
 import dev.orderpipe.recorder.store.RecordFileReader;
@@ -48,7 +49,7 @@ final class FeedServer implements Network.BulkHandler {
 
   /** What one connection's thread reuses. Deriving the envelopes' keys is slow. */
   private record Scratch(
-      FeedEnvelope requests,
+      FeedEnvelope envelope,
       ResponseEncoder encoder,
       BulkMessage readWindow,
       BulkMessage interimMessage) {}
@@ -76,17 +77,16 @@ final class FeedServer implements Network.BulkHandler {
     AtomicLong sentBytes = environment.getMetrics().register("feed_sent_bytes_total");
     scratch =
         ThreadLocal.withInitial(
-            () ->
-                new Scratch(
-                    FeedEnvelope.forRequests(
-                        environment, context.feedKey(), context.transportSettings()),
-                    new ResponseEncoder(
-                        FeedEnvelope.forResponses(
-                            environment, context.feedKey(), context.transportSettings()),
-                        ring,
-                        sentBytes),
-                    new BulkMessage(),
-                    new BulkMessage()));
+            () -> {
+              FeedEnvelope envelope =
+                  FeedEnvelope.forServer(
+                      environment, context.transport().getKeyring(), context.transportSettings());
+              return new Scratch(
+                  envelope,
+                  new ResponseEncoder(envelope, ring, sentBytes),
+                  new BulkMessage(),
+                  new BulkMessage());
+            });
   }
 
   void setStore(RecordStore store) {
@@ -95,7 +95,17 @@ final class FeedServer implements Network.BulkHandler {
 
   @Override
   public void handle(byte[] bytes, BulkMessage response) throws IOException {
-    FetchRequestDecoder request = openRequest(bytes);
+    BulkMessage body = new BulkMessage();
+    body.append(bytes);
+    FeedEnvelope envelope = scratch.get().envelope;
+    long nonce = envelope.openMessage(body);
+    if (envelope.answerKeyRequest(body, nonce, response)) {
+      return;
+    } else if (Sessions.isGateway(envelope.getPrincipal())) {
+      throw new IOException("a gateway's key is the wrong key for the feed");
+    }
+    scratch.get().encoder.beginExchange(nonce, slots);
+    FetchRequestDecoder request = decodeRequest(body);
     if (request.listsSplits() != 0) {
       scratch
           .get()
@@ -137,10 +147,7 @@ final class FeedServer implements Network.BulkHandler {
         response);
   }
 
-  private FetchRequestDecoder openRequest(byte[] bytes) throws IOException {
-    BulkMessage body = new BulkMessage();
-    body.append(bytes);
-    scratch.get().encoder.beginExchange(scratch.get().requests.openMessage(body), slots);
+  private static FetchRequestDecoder decodeRequest(BulkMessage body) throws IOException {
     if (body.getLength() != FetchRequestDecoder.BLOCK_LENGTH) {
       throw new IOException("a feed request cannot have " + body.getLength() + " bytes");
     }

@@ -76,7 +76,7 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     writerThread = environment.createWorker("audit-writer", Environment.Priority.BACKGROUND);
     decisions = new DecisionCollector(transport, environment.getClock());
     peers = List.of(context.self().getPeer(0), context.self().getPeer(1));
-    client = new FeedClient(environment, context.transportSettings(), context.feedKey());
+    client = new FeedClient(environment, context.transportSettings(), transport.getKeyring());
     opener =
         new RecordOpener(
             environment,

@@ -3,7 +3,6 @@ package dev.orderpipe.recorder;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.protocol.transport.TransportSettings;
 import dev.orderpipe.recorder.store.RecordLimits;
@@ -20,7 +19,6 @@ public record RecorderContext(
     Environment environment,
     Transport transport,
     TransportSettings transportSettings,
-    Key feedKey,
     Disk disk,
     long minFreeDiskBytes,
     RecordLimits limits,

@@ -29,7 +29,7 @@ class RecordMaintenanceTest {
     appender.completeFile();
     RecordMaintenance maintenance =
         new RecordMaintenance(
-            new RecorderContext(null, process, null, null, null, disk, 0, LIMITS, () -> LIMITS),
+            new RecorderContext(null, process, null, null, disk, 0, LIMITS, () -> LIMITS),
             store,
             new GapFiller(List.of(), store, LIMITS, null, null),
             new TradingDayIndex());

@@ -28,7 +28,10 @@ import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.auth.KeyTable;
+import dev.orderpipe.protocol.auth.Keyring;
 import dev.orderpipe.protocol.transport.ActiveVersion;
+import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.sequencer.session.ClientEndpoint;
 import dev.orderpipe.sequencer.stream.Emitter;
 import java.util.SortedMap;
@@ -44,6 +47,7 @@ final class CommitHandler {
   private final ClientEndpoint clients;
   private final LogMigration migration;
   private final ActiveVersion version;
+  private final Keyring keyring;
   private final ControlEventLog events;
 
   /** The end of the log when this member first was active after a start or a restored snapshot. */
@@ -58,7 +62,7 @@ final class CommitHandler {
       ClusterMonitor monitor,
       ClientEndpoint clients,
       LogMigration migration,
-      ActiveVersion version,
+      Transport transport,
       Metrics metrics) {
     this.state = state;
     this.log = log;
@@ -66,7 +70,8 @@ final class CommitHandler {
     this.monitor = monitor;
     this.clients = clients;
     this.migration = migration;
-    this.version = version;
+    version = transport.getActiveVersion();
+    keyring = transport.getKeyring();
     events = new ControlEventLog(metrics);
     restartStream(0, 0);
   }
@@ -83,6 +88,7 @@ final class CommitHandler {
     byte[] snapshot = migration.convertSnapshot(index, storedSnapshot);
     state.restoreSnapshot(snapshot);
     version.activateVersion(state.getActiveVersion());
+    keyring.mergeTable(state.getKeys());
     restorePoints.recordBase(index, snapshot, state);
     monitor.getClusterClock().setCurrentDay(state.getCalendar().getDays().currentDay());
     lastDigest = digest;
@@ -94,7 +100,11 @@ final class CommitHandler {
 
   /** Returns whether the entry had a control record. */
   boolean applyEntry(long index, long view, long digest, Buffer payload, int offset, int length) {
+    KeyTable previousKeys = state.getKeys();
     ControlRecord record = state.applyBatch(index, digest, payload, offset, length, migration);
+    if (!state.getKeys().equals(previousKeys)) {
+      keyring.mergeTable(state.getKeys());
+    }
     recentDigests.recordBatch(index, state.getLastSequence(), digest);
     lastDigest = digest;
     restorePoints.recordEntry(state.getLastSequence(), record);
@@ -163,6 +173,7 @@ final class CommitHandler {
       case VersionActivated activated -> version.activateVersion(activated.version());
       case Configure _,
           ActivateVersion _,
+          ControlRecord.ChangeKeys _,
           SessionClosed _,
           SlotReplaced _,
           ControlRecord.TestCluster _ -> {}

@@ -123,6 +123,8 @@ final class ControlEventLog {
               Level.INFO,
               "limit_changes",
               "the limit is " + limit.maxUndatedIds() + " undated IDs");
+      case ControlRecord.ChangeKeys command ->
+          new Event(Level.INFO, "key_changes", command.change().describeChange());
       case ActivateVersion command ->
           new Event(
               Level.INFO, "version_requests", "an operator requests version " + command.version());

@@ -99,6 +99,7 @@ final class Leader implements LogAppender {
     reviewPending = !monitor.isIsolated();
     hasLowDisk = monitor.hasLowDisk();
     intake.expireSessions();
+    intake.recordOutdatedKeys();
   }
 
   @Override

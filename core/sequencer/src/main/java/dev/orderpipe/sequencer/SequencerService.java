@@ -127,15 +127,7 @@ public final class SequencerService implements NodeService, LogListener {
             metrics);
     clients = new ClientEndpoint(self, log, committed, transport, environment);
     commits =
-        new CommitHandler(
-            committed,
-            log,
-            emitter,
-            monitor,
-            clients,
-            migration,
-            transport.getActiveVersion(),
-            metrics);
+        new CommitHandler(committed, log, emitter, monitor, clients, migration, transport, metrics);
     router = new MessageRouter(clients, monitor, batching, link, commits);
     SlotChannel channel = transport.getSlotChannel();
     splits =

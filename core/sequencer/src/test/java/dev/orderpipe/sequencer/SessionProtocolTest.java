@@ -3,7 +3,6 @@ package dev.orderpipe.sequencer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Principals;
@@ -77,7 +76,7 @@ class SessionProtocolTest {
     new RelayedEncoder()
         .wrap(message, 0)
         .innerType(MessageType.SESSION_STATUS.getCode())
-        .principal(Limits.MAX_GATEWAY_ID + 1);
+        .principal(Principals.CLIENT_COUNT);
 
     transport.getOutbox(leader).append(MessageType.RELAYED, message, 0, message.capacity());
     transport.flush();

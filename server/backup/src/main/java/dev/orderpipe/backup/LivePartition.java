@@ -76,7 +76,7 @@ final class LivePartition implements AutoCloseable {
     record =
         new LiveRecord(
             sequencers,
-            new FeedClient(environment, settings, keys.readFeedKey()),
+            new FeedClient(environment, settings, keys.readNodeKey()),
             transport.getSlotChannel(),
             environment.getClock());
   }

@@ -1,6 +1,6 @@
 package dev.orderpipe.backup;
 
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeyBundle;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.operator.SiteProcedures;
@@ -18,13 +18,13 @@ public final class StandbyCreator {
   /** {@code standby} is that site's configuration. Returns a report's lines. */
   public static List<String> createStandby(
       SiteProcedures primary, ClusterConfig standby, Path directory) throws IOException {
-    Key nodeKey = primary.cluster().directory().getKeyFiles().readNodeKey();
+    KeyBundle nodeKeys = primary.cluster().directory().getKeyFiles().readNodeKey().getKeys();
     List<String> messages = new ArrayList<>();
     StagedDirectory.createDirectory(
         directory,
         STAGING_SUFFIX,
         (staged, backup) -> {
-          staged.getKeyFiles().writeKeys(nodeKey, standby.gatewayCount());
+          staged.getKeyFiles().writeKeys(nodeKeys, standby.gatewayCount());
           staged.writeConfig(standby);
           // The checkpoint must follow the registration, from which each site knows its role.
           primary.addStandby(standby);

@@ -33,6 +33,9 @@ import dev.orderpipe.cli.control.ThrottleCommand;
 import dev.orderpipe.cli.control.VenueConfirmationCommand;
 import dev.orderpipe.cli.gateway.AddClientCommand;
 import dev.orderpipe.cli.gateway.GatewayCommand;
+import dev.orderpipe.cli.keys.IssueKeyCommand;
+import dev.orderpipe.cli.keys.RevokeKeyCommand;
+import dev.orderpipe.cli.keys.RotateKeysCommand;
 import dev.orderpipe.cli.monitor.LongCyclesCommand;
 import dev.orderpipe.cli.monitor.MonitorCommand;
 import dev.orderpipe.cli.site.LagLimitCommand;
@@ -77,6 +80,9 @@ public final class Main {
           DownCommand.class,
           RestartCommand.class,
           ActivateVersionCommand.class,
+          RevokeKeyCommand.class,
+          IssueKeyCommand.class,
+          RotateKeysCommand.class,
           NodeCommand.class,
           StatusCommand.class,
           SubmitCommand.class,

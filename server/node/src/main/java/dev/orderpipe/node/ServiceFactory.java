@@ -7,8 +7,6 @@ import dev.orderpipe.migration.StageMigration;
 import dev.orderpipe.migration.sequencer.SequencerMigration;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.auth.Key;
-import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.transport.NodeService;
@@ -61,7 +59,7 @@ record ServiceFactory(
                 new FeedClient(
                     environment,
                     identity.cluster().getTransportSettings(partition),
-                    deriveFeedKey()));
+                    transport.getKeyring()));
     log.requireWitnesses();
     log.setListener(hooks.decorateLogListener(sequencer));
     transport.getBulkTransport().listen(sequencer.getRestorePoints().createHandler(log));
@@ -77,15 +75,10 @@ record ServiceFactory(
         environment,
         transport,
         cluster.getTransportSettings(node.partition()),
-        deriveFeedKey(),
         disks.data(),
         settings.sequencer().minFreeDiskBytes(),
         budget.computeLimits(cluster),
         () -> budget.computeLimits(disks.storedSlotTables().apply(cluster)));
-  }
-
-  private Key deriveFeedKey() {
-    return identity.nodeKey().deriveClientKey(Principals.OPERATOR).deriveFeedKey();
   }
 
   private NodeService createReplica() throws IOException {

@@ -9,8 +9,10 @@ import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.node.status.ReportContent;
 import dev.orderpipe.node.status.StatusQuery;
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.auth.KeyFiles;
+import dev.orderpipe.protocol.auth.KeyRevokedException;
+import dev.orderpipe.protocol.auth.KeySource;
+import dev.orderpipe.protocol.auth.Keyring;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
@@ -101,7 +103,7 @@ public record Cluster(ClusterDirectory directory, ClusterConfig config) {
     if (!Files.isReadable(directory.getKeyFiles().getClientKeyFile(Principals.OPERATOR))) {
       return this;
     }
-    Key key = directory.getKeyFiles().readClientKey(Principals.OPERATOR);
+    KeySource key = directory.getKeyFiles().readClientKey(Principals.OPERATOR);
     try (SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE)) {
       SplitClient client =
           new SplitClient(
@@ -142,11 +144,14 @@ public record Cluster(ClusterDirectory directory, ClusterConfig config) {
 
   public ClusterStatus queryStatus(List<NodeConfig> nodes, ReportContent content)
       throws IOException {
-    Key key = directory.getKeyFiles().readClientKey(Principals.OPERATOR);
+    Keyring key = directory.getKeyFiles().readClientKey(Principals.OPERATOR);
     try (SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE)) {
       StatusQuery query = new StatusQuery(environment, config, key, nodes, content);
       while (!query.isFinished()) {
         environment.runCycle(query);
+      }
+      if (query.isKeyRevoked()) {
+        throw new KeyRevokedException(key.getPrincipal());
       }
       return query.getStatus();
     }

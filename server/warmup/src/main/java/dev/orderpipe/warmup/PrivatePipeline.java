@@ -76,7 +76,7 @@ final class PrivatePipeline implements Agent, Closeable {
     network = new PrivateNetwork(system.getNetwork());
     Files.createDirectories(directory.path());
     directory.getKeyFiles().generateKeys(GATEWAY_COUNT);
-    nodeKey = directory.getKeyFiles().readNodeKey();
+    nodeKey = directory.getKeyFiles().readNodeKey().getKeys().keys().firstEntry().getValue();
     List<InetAddress> modelHosts =
         model.partitions().getFirst().nodeAddresses().stream()
             .map(InetSocketAddress::getAddress)

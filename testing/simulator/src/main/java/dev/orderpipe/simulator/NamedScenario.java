@@ -10,6 +10,7 @@ enum NamedScenario {
   CLOCKS,
   DATE_CHANGES,
   FIX,
+  KEYS,
   BROKEN_CHAINS,
   LOSSY_HANDOVER,
   LOST_SPECULATION,
@@ -24,6 +25,9 @@ enum NamedScenario {
       case BROKER -> new BrokerScenario();
       case CLOCKS -> new ClockScenario();
       case DATE_CHANGES -> new DateChangeScenario();
+      case KEYS ->
+          new KeyScenario(
+              /* hasFaults= */ random.nextInt(8) != 0, /* hasStandby= */ random.nextInt(3) == 0);
       case FIX -> new FixScenario();
       case SLOW_MACHINE ->
           new SlowMachineScenario(

@@ -204,7 +204,7 @@ class AuditRecordSimulationTest {
         new FeedClient(
             simulation.createProcess("subscriber"),
             cluster.getConfig().getTransportSettings(0),
-            cluster.createAccess(Principals.OPERATOR).key().deriveFeedKey());
+            cluster.getKeys().getClientKey(Principals.FEED));
     assertThat(fetchFirstDigest(client, late.getConfig().id().slot()))
         .isEqualTo(fetchFirstDigest(client, /* slot= */ 0));
   }

@@ -40,7 +40,7 @@ class FeedReplayTest {
         new FeedClient(
             process,
             cluster.getConfig().getTransportSettings(0),
-            cluster.createAccess(Principals.OPERATOR).key().deriveFeedKey());
+            cluster.getKeys().getClientKey(Principals.FEED));
     InetSocketAddress sequencer = client.getAddress(0);
     InetSocketAddress proxy = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
     List<byte[]> requests = new ArrayList<>();

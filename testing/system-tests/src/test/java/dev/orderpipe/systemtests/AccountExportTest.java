@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.protocol.Money;
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.Keyring;
 import dev.orderpipe.subscriber.FeedAccess;
 import dev.orderpipe.subscriber.FeedEvent;
 import dev.orderpipe.subscriber.FeedHandler;
@@ -65,7 +65,7 @@ class AccountExportTest {
   }
 
   private void assertRejectsForeignAccess(FeedAccess access) throws IOException {
-    Key gatewayKey = fixture.openCluster().directory().getKeyFiles().readClientKey(1);
+    Keyring gatewayKey = fixture.openCluster().directory().getKeyFiles().readClientKey(1);
     try (FeedSubscriber feed =
         FeedSubscriber.openAfter(
             new FeedAccess(access.config(), gatewayKey), access.getPosition(0, 0))) {

@@ -80,6 +80,10 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
       return "the cluster lacks decisions that this gateway has received: its data was reverted or"
           + " restored. Reconcile before starting the gateway again";
     }
+    if (gateway.isKeyRevoked()) {
+      return "an operator has revoked the key of this gateway; 'orderpipe issue-key' writes a new"
+          + " one";
+    }
     return gateway.isFenced() ? "another process has connected with this gateway ID" : null;
   }
 

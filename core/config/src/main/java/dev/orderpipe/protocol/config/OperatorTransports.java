@@ -2,7 +2,7 @@ package dev.orderpipe.protocol.config;
 
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.io.Environment;
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.transport.Transport;
 import java.io.IOException;
@@ -13,7 +13,7 @@ public final class OperatorTransports {
 
   /** Opens a socket, which closes with {@code environment}. */
   public static Transport openTransport(
-      Environment environment, ClusterConfig config, int partition, Key operatorKey)
+      Environment environment, ClusterConfig config, int partition, KeySource operatorKey)
       throws IOException {
     DatagramSocket socket = environment.getNetwork().openDatagramSocket(config.getClientAddress());
     return Transport.forClient(

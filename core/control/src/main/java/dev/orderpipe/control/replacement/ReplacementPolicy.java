@@ -8,7 +8,6 @@ import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
 import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.slot.Assignment;
 import dev.orderpipe.protocol.slot.ReplaceVerdict;
 import dev.orderpipe.protocol.slot.SlotMessage;
@@ -35,7 +34,7 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
   private static final long STORE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
   private static final long NO_DEADLINE = Long.MAX_VALUE;
 
-  private record Requester(long nonce, InetSocketAddress address) {}
+  private record Requester(long nonce, int principal, InetSocketAddress address) {}
 
   private final ReplacementContext context;
   private final ReplacementRules rules;
@@ -87,11 +86,11 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
   }
 
   @Override
-  public void onSlotMessage(SlotMessage message, InetSocketAddress source) {
+  public void onSlotMessage(SlotMessage message, int principal, InetSocketAddress source) {
     if (message instanceof HostResponse response && selection != null) {
       selection.onResponse(response);
     } else if (message instanceof ReplaceRequest request) {
-      Requester sender = new Requester(request.nonce(), source);
+      Requester sender = new Requester(request.nonce(), principal, source);
       sendVerdict(sender, acceptRequest(request, sender));
     }
   }
@@ -216,7 +215,7 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
         .channel()
         .sendMessage(
             new ReplaceResponse(target.nonce(), token, verdict),
-            Principals.OPERATOR,
+            target.principal(),
             target.address());
   }
 

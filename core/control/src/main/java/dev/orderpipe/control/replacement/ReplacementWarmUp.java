@@ -78,10 +78,10 @@ final class ReplacementWarmUp {
     scratch
         .channel()
         .setMessageListener(
-            (message, source) -> {
+            (message, principal, source) -> {
               if (message instanceof HostRequest request) {
                 policy.onSlotMessage(
-                    new HostResponse(request.nonce(), 0, /* reserved= */ true), source);
+                    new HostResponse(request.nonce(), 0, /* reserved= */ true), principal, source);
               }
             });
     // The three calls start the timer, reserve the host and return the record.

@@ -50,7 +50,7 @@ public final class SlotReplacer {
   }
 
   public void stopLeading() {
-    context.channel().setMessageListener((_, _) -> {});
+    context.channel().setMessageListener((_, _, _) -> {});
   }
 
   /** Must run before the leader's policies in each cycle. */

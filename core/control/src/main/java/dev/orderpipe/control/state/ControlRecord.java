@@ -2,6 +2,7 @@ package dev.orderpipe.control.state;
 
 import dev.orderpipe.protocol.BoundaryTable;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.auth.KeyChange;
 import dev.orderpipe.protocol.record.EjectionCause;
 import java.net.InetSocketAddress;
 
@@ -29,6 +30,7 @@ public sealed interface ControlRecord
         ControlRecord.Resize,
         ControlRecord.OpenOrderLimit,
         ControlRecord.ActivateVersion,
+        ControlRecord.ChangeKeys,
         ControlRecord.VersionActivated,
         ControlRecord.TestCluster {
   record Configure(PartitionSettings settings, long hashKeyHigh, long hashKeyLow)
@@ -83,6 +85,9 @@ public sealed interface ControlRecord
   }
 
   record ActivateVersion(int version) implements ControlRecord {}
+
+  /** An operator's command. */
+  record ChangeKeys(KeyChange change) implements ControlRecord {}
 
   record VersionActivated(int version) implements ControlRecord {}
 

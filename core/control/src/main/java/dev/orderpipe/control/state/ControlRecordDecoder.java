@@ -28,6 +28,7 @@ import dev.orderpipe.protocol.record.ConfigureDecoder;
 import dev.orderpipe.protocol.record.DayBoundariesDecoder;
 import dev.orderpipe.protocol.record.EndOfDayDecoder;
 import dev.orderpipe.protocol.record.EpochAdoptedDecoder;
+import dev.orderpipe.protocol.record.KeyChangeCodec;
 import dev.orderpipe.protocol.record.MembershipChangedDecoder;
 import dev.orderpipe.protocol.record.OpenOrderLimitDecoder;
 import dev.orderpipe.protocol.record.RecordType;
@@ -76,6 +77,7 @@ public final class ControlRecordDecoder {
       case UNDATED_ID_LIMIT -> decodeUndatedIdLimit(buffer, offset);
       case RESIZE -> decodeResize(buffer, offset);
       case OPEN_ORDER_LIMIT -> decodeOpenOrderLimit(buffer, offset);
+      case CHANGE_KEYS -> new ControlRecord.ChangeKeys(KeyChangeCodec.decodeChange(batch));
       case ACTIVATE_VERSION -> decodeActivateVersion(buffer, offset);
       case VERSION_ACTIVATED -> decodeVersionActivated(buffer, offset);
       case TEST_CLUSTER -> new TestCluster();

@@ -28,8 +28,10 @@ import dev.orderpipe.protocol.record.ConfigureEncoder;
 import dev.orderpipe.protocol.record.DayBoundariesEncoder;
 import dev.orderpipe.protocol.record.EndOfDayEncoder;
 import dev.orderpipe.protocol.record.EpochAdoptedEncoder;
+import dev.orderpipe.protocol.record.KeyChangeCodec;
 import dev.orderpipe.protocol.record.MembershipChangedEncoder;
 import dev.orderpipe.protocol.record.OpenOrderLimitEncoder;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.ResizeEncoder;
 import dev.orderpipe.protocol.record.RewindEncoder;
 import dev.orderpipe.protocol.record.SessionClosedEncoder;
@@ -67,6 +69,11 @@ public final class ControlRecordEncoder {
       case UndatedIdLimit limit -> appendUndatedIdLimit(limit, batch);
       case Resize resize -> appendResize(resize, batch);
       case OpenOrderLimit limit -> appendOpenOrderLimit(limit, batch);
+      case ControlRecord.ChangeKeys command ->
+          batch.endRecord(
+              RecordType.CHANGE_KEYS.getCode(),
+              KeyChangeCodec.encodeChange(
+                  command.change(), "", "", batch.getBuffer(), batch.getBodyOffset()));
       case ActivateVersion command -> appendActivateVersion(command, batch);
       case VersionActivated activated -> appendVersionActivated(activated, batch);
       case TestCluster _ ->

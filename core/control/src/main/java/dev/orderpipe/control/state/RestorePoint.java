@@ -29,27 +29,32 @@ public final class RestorePoint {
 
   /** Returns the first state of a restored cluster, whose first leader starts a timeline. */
   public byte[] encodeRestoredState() {
-    return encodeChangedState(SiteState::markRestored);
+    return encodeChangedState(
+        copy -> {
+          copy.getSites().markRestored();
+          copy.setKeys(copy.getKeys().forNewNodeKey());
+        });
   }
 
   /** Returns the first state of the standby site that {@link #getSiteMap} names. */
   public byte[] encodeStandbyState() {
-    return encodeChangedState(SiteState::moveToStandby);
+    return encodeChangedState(copy -> copy.getSites().moveToStandby());
   }
 
   /** Returns the first state of the child of the split that {@link #getSplits} has pending. */
   public byte[] encodeChildState() {
-    return encodeChangedState(sites -> sites.moveToChild(getSplits().getPendingPlan().attempt()));
+    return encodeChangedState(
+        copy -> copy.getSites().moveToChild(getSplits().getPendingPlan().attempt()));
   }
 
   public SplitState getSplits() {
     return state.getSplits();
   }
 
-  private byte[] encodeChangedState(Consumer<SiteState> change) {
+  private byte[] encodeChangedState(Consumer<SequencerState> change) {
     SequencerState copy = new SequencerState();
     copy.restoreSnapshot(encodedState);
-    change.accept(copy.getSites());
+    change.accept(copy);
     return copy.createSnapshot();
   }
 

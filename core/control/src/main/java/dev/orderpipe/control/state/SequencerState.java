@@ -26,6 +26,7 @@ import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.VersionRange;
+import dev.orderpipe.protocol.auth.KeyTable;
 import dev.orderpipe.protocol.partition.SplitCommit;
 import dev.orderpipe.protocol.record.ActivateVersionDecoder;
 import dev.orderpipe.protocol.record.BatchReader;
@@ -66,6 +67,7 @@ public final class SequencerState {
   private OpenOrderLimit openOrderLimit = new OpenOrderLimit(0, 0);
   private long maxUndatedIds = Long.MAX_VALUE;
   private SlotTable slotTable = SlotTable.INITIAL;
+  private KeyTable keys = KeyTable.INITIAL;
   private long lastSequence;
   private long lastTimestampMicros;
 
@@ -177,6 +179,7 @@ public final class SequencerState {
     return batch.getSessionId() == Sessions.SEQUENCER
         || ((batch.getType() == EndOfDayDecoder.TEMPLATE_ID
                 || batch.getType() == ActivateVersionDecoder.TEMPLATE_ID
+                || batch.getRecordType() == RecordType.CHANGE_KEYS
                 || batch.getType() == ResizeDecoder.TEMPLATE_ID)
             && validator.validate(batch) == Reason.OK);
   }
@@ -203,6 +206,7 @@ public final class SequencerState {
       case UndatedIdLimit limit -> maxUndatedIds = limit.maxUndatedIds();
       case Resize resize -> settings = requireNonNull(settings, "settings").withResize(resize);
       case OpenOrderLimit limit -> openOrderLimit = limit;
+      case ControlRecord.ChangeKeys command -> keys = keys.withChange(command.change());
       case ActivateVersion command -> requestedVersion = command.version();
       case VersionActivated activated -> applyVersionActivated(activated.version(), index);
       case SiteRecord site -> applySiteRecord(site);
@@ -285,6 +289,7 @@ public final class SequencerState {
                 + Membership.ENCODED_BYTES
                 + SessionTable.MAX_ENCODED_BYTES
                 + SlotTable.MAX_ENCODED_BYTES
+                + KeyTable.MAX_ENCODED_BYTES
                 + SiteState.MAX_ENCODED_BYTES
                 + splits.getMaxEncodedBytes());
     output.putInt(SNAPSHOT_VERSION).putLong(lastSequence).putLong(lastLegacyIndex).putInt(epoch);
@@ -296,6 +301,7 @@ public final class SequencerState {
     membership.writeTo(output);
     sessions.writeTo(output);
     slotTable.writeTo(output);
+    keys.writeTo(output);
     sites.writeTo(output.putLong(lastTimestampMicros));
     splits.writeTo(output);
     output.putLong(maxUndatedIds).put(Flags.encode(testCluster));
@@ -336,6 +342,7 @@ public final class SequencerState {
     membership.readFrom(input);
     sessions.readFrom(input);
     slotTable = SlotTable.readFrom(input);
+    keys = KeyTable.readFrom(input);
     lastTimestampMicros = input.getLong();
     sites.readFrom(input);
     splits.readFrom(input);
@@ -387,6 +394,14 @@ public final class SequencerState {
 
   void setSlotTable(SlotTable table) {
     slotTable = table;
+  }
+
+  void setKeys(KeyTable table) {
+    keys = table;
+  }
+
+  public KeyTable getKeys() {
+    return keys;
   }
 
   public SlotTable getSlotTable() {

@@ -11,7 +11,8 @@ public final class SessionTable {
   public static final int NO_SESSION = Sessions.SEQUENCER;
 
   static final int MAX_ENCODED_BYTES =
-      Long.BYTES + Sessions.COUNT * (Session.MAX_ENCODED_BYTES + Long.BYTES);
+      Long.BYTES
+          + (Sessions.COUNT + 1) * (Character.BYTES + Session.MAX_ENCODED_BYTES + Long.BYTES);
 
   private final Session[] sessions = new Session[Sessions.COUNT];
   private final long[] nextRequestNumbers = new long[Sessions.COUNT];
@@ -33,9 +34,11 @@ public final class SessionTable {
   }
 
   /** Returns the ID of the operator session, open or closed, that has {@code nonce}. */
-  public int findOperatorSession(long nonce) {
+  public int findOperatorSession(int principal, long nonce) {
     for (int id = Sessions.FIRST_OPERATOR; id < Sessions.COUNT; id++) {
-      if (sessions[id].number() != 0 && sessions[id].nonce() == nonce) {
+      if (sessions[id].number() != 0
+          && sessions[id].nonce() == nonce
+          && Sessions.getPrincipal(id) == principal) {
         return id;
       }
     }
@@ -52,17 +55,20 @@ public final class SessionTable {
       boolean duplicate = current.isOpen() && current.nonce() == nonce;
       return current.number() == expectedNumber && !duplicate ? principal : NO_SESSION;
     }
-    if (expectedNumber < overwrittenOperatorNumber || findOperatorSession(nonce) != NO_SESSION) {
+    if (expectedNumber < overwrittenOperatorNumber
+        || findOperatorSession(principal, nonce) != NO_SESSION) {
       return NO_SESSION;
     }
-    return findOldestClosedOperatorSession();
+    return findOldestClosedOperatorSession(principal);
   }
 
-  private int findOldestClosedOperatorSession() {
+  private int findOldestClosedOperatorSession(int principal) {
     int oldestId = NO_SESSION;
     long oldestNumber = Long.MAX_VALUE;
     for (int id = Sessions.FIRST_OPERATOR; id < Sessions.COUNT; id++) {
-      if (!sessions[id].isOpen() && sessions[id].number() < oldestNumber) {
+      if (!sessions[id].isOpen()
+          && sessions[id].number() < oldestNumber
+          && Sessions.getPrincipal(id) == principal) {
         oldestId = id;
         oldestNumber = sessions[id].number();
       }
@@ -138,14 +144,19 @@ public final class SessionTable {
   void writeTo(ByteBuffer output) {
     output.putLong(overwrittenOperatorNumber);
     for (int id = 0; id < Sessions.COUNT; id++) {
-      sessions[id].writeTo(output);
-      output.putLong(nextRequestNumbers[id]);
+      if (sessions[id].number() != 0 || nextRequestNumbers[id] != 0) {
+        sessions[id].writeTo(output.putChar((char) id));
+        output.putLong(nextRequestNumbers[id]);
+      }
     }
+    output.putChar((char) Sessions.COUNT);
   }
 
   void readFrom(ByteBuffer input) {
     overwrittenOperatorNumber = input.getLong();
-    for (int id = 0; id < Sessions.COUNT; id++) {
+    Arrays.fill(sessions, Session.UNUSED);
+    Arrays.fill(nextRequestNumbers, 0);
+    for (int id = input.getChar(); id < Sessions.COUNT; id = input.getChar()) {
       sessions[id] = Session.readFrom(input);
       nextRequestNumbers[id] = input.getLong();
     }

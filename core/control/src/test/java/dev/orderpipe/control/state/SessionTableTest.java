@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.control.state.ControlRecord.SessionOpened;
 import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.auth.Principals;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.stream.IntStream;
@@ -54,7 +55,7 @@ class SessionTableTest {
       table.closeSession(openSession(OPERATOR, sequence, nonce), ++sequence);
     }
 
-    assertThat(table.findOperatorSession(1)).isEqualTo(NO_SESSION);
+    assertThat(table.findOperatorSession(Principals.OPERATOR, 1)).isEqualTo(NO_SESSION);
     assertThat(openSession(OPERATOR, 0, 1)).isEqualTo(NO_SESSION);
   }
 

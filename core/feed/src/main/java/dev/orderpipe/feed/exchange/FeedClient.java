@@ -12,7 +12,10 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeyRevokedException;
+import dev.orderpipe.protocol.auth.KeySource;
+import dev.orderpipe.protocol.auth.Keyring;
+import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.transport.TransportSettings;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -53,10 +56,9 @@ public final class FeedClient {
   private final BlockCursor entries = new BlockCursor();
   private final Map<InetSocketAddress, Long> ticketsBySequencer = new HashMap<>();
   private final Environment environment;
-  private final FeedEnvelope requests;
-  private final FeedEnvelope responses;
+  private final FeedEnvelope envelope;
   private final TransportSettings settings;
-  private final Key feedKey;
+  private final Keyring keyring;
   private final AtomicReference<FeedSite> site;
   private final long subscriberId;
   private int timeoutMs = Network.BULK_TIMEOUT_MS;
@@ -72,11 +74,12 @@ public final class FeedClient {
 
   private boolean listsSplits;
 
-  public FeedClient(Environment environment, TransportSettings settings, Key feedKey) {
+  /** {@code key} is the feed's, or a keyring of an operator or the nodes. */
+  public FeedClient(Environment environment, TransportSettings settings, KeySource key) {
     this(
         environment,
         settings,
-        feedKey,
+        key.openKeyring(Principals.FEED),
         environment.getRandom().nextLong(),
         new AtomicReference<>(FeedSite.createInitial(settings)));
   }
@@ -84,21 +87,20 @@ public final class FeedClient {
   private FeedClient(
       Environment environment,
       TransportSettings settings,
-      Key feedKey,
+      Keyring keyring,
       long subscriberId,
       AtomicReference<FeedSite> site) {
     this.environment = environment;
     this.settings = settings;
-    this.feedKey = feedKey;
+    this.keyring = keyring;
     this.subscriberId = subscriberId;
     this.site = site;
-    requests = FeedEnvelope.forRequests(environment, feedKey, settings);
-    responses = FeedEnvelope.forResponses(environment, feedKey, settings);
+    envelope = FeedEnvelope.forClient(environment, keyring, settings);
   }
 
   /** Returns a client for another thread, which shares the subscriber ID and the addresses. */
   public FeedClient createCopy() {
-    return new FeedClient(environment, settings, feedKey, subscriberId, site);
+    return new FeedClient(environment, settings, keyring, subscriberId, site);
   }
 
   /** Returns the newest address of the sequencer in {@code slot} that any answer has named. */
@@ -141,16 +143,18 @@ public final class FeedClient {
    */
   public Answer fetchEntries(InetSocketAddress sequencer, long sequence, int maxWaitMs)
       throws IOException {
+    envelope.followRotation(sequencer);
     Long ticket = ticketsBySequencer.remove(sequencer);
     if (ticket != null) {
       try {
         return fetchWithTicket(sequencer, sequence, maxWaitMs, ticket);
-      } catch (InterruptedIOException e) {
+      } catch (InterruptedIOException | KeyRevokedException e) {
         throw e;
       } catch (IOException _) {
         // The sequencer may have restarted, or evicted the ticket.
       }
     }
+    reloadKeys();
     sendRequest(sequencer, sequence, maxWaitMs, TicketTable.NO_TICKET);
     readResponse();
     long newTicket = new Buffer(response.getArray()).getLong(response.getOffset());
@@ -209,7 +213,7 @@ public final class FeedClient {
     closeStream();
     nextNonce = environment.getRandom().nextLong();
     BulkMessage request = new BulkMessage();
-    requests.beginMessage(request, nextNonce);
+    envelope.beginMessage(request, nextNonce);
     int offset = request.claim(FetchRequestEncoder.BLOCK_LENGTH);
     new FetchRequestEncoder()
         .wrap(new Buffer(request.getArray()), offset)
@@ -220,7 +224,7 @@ public final class FeedClient {
         .redundant(Flags.encode(isRedundant))
         .lastSequence(rangeEndSequence)
         .listsSplits(Flags.encode(listsSplits));
-    requests.signMessage(request);
+    envelope.signMessage(request);
     stream = environment.getNetwork().startExchange(sequencer, request.toByteArray(), timeoutMs);
   }
 
@@ -243,7 +247,7 @@ public final class FeedClient {
       if (!Objects.requireNonNull(stream).readMessage(response)) {
         stream = null;
       }
-      if (responses.openMessage(response) != nextNonce++) {
+      if (envelope.openMessage(response) != nextNonce++) {
         throw new IOException("the response answers another request");
       }
     } catch (IOException e) {
@@ -283,5 +287,14 @@ public final class FeedClient {
 
   private FeedSite getSite() {
     return Objects.requireNonNull(site.get());
+  }
+
+  /** This process may have missed a rotation, which another one or an operator has stored. */
+  private void reloadKeys() {
+    try {
+      keyring.synchronizeStore();
+    } catch (IOException _) {
+      // The key in memory may still be valid. If not, the request reports that.
+    }
   }
 }

@@ -10,6 +10,7 @@ import dev.orderpipe.io.Invariants;
 import dev.orderpipe.io.Network;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.auth.KeyRevokedException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -181,7 +182,7 @@ public final class FeedReader implements Closeable {
    * Moves to the oldest record from which the sequencers together have no gap, and returns false
    * without a majority's answers. Until a record is passed, it also follows their retention.
    */
-  public boolean trySkipToRetainedRecord() {
+  public boolean trySkipToRetainedRecord() throws KeyRevokedException {
     long startSequence = nextSequence;
     for (long sequence = startSequence; ; ) {
       List<String> causes = new ArrayList<>();
@@ -207,7 +208,7 @@ public final class FeedReader implements Closeable {
     }
   }
 
-  private List<Answer> fetchFromAll(long sequence, List<String> causes) {
+  private List<Answer> fetchFromAll(long sequence, List<String> causes) throws KeyRevokedException {
     List<Answer> answers = new ArrayList<>();
     for (int attempt = 0; attempt < NodeId.GROUP_SIZE; attempt++, selectNextSequencer()) {
       Answer answer = tryFetch(sequence, 0, causes);
@@ -226,8 +227,7 @@ public final class FeedReader implements Closeable {
         .summaryStatistics();
   }
 
-  private @Nullable BlockCursor fetchEntries(int maxWaitMs)
-      throws PositionGoneException, PositionLostException {
+  private @Nullable BlockCursor fetchEntries(int maxWaitMs) throws IOException {
     List<String> causes = new ArrayList<>();
     List<Long> retainedSequences = new ArrayList<>();
     int shorterLogCount = 0;
@@ -269,7 +269,8 @@ public final class FeedReader implements Closeable {
   }
 
   /** Returns null, and adds to {@code causes}, if the current sequencer has no usable answer. */
-  private @Nullable Answer tryFetch(long sequence, int maxWaitMs, List<String> causes) {
+  private @Nullable Answer tryFetch(long sequence, int maxWaitMs, List<String> causes)
+      throws KeyRevokedException {
     try {
       Answer answer =
           client.isStreaming() && !hasUnpassedRecords
@@ -281,6 +282,8 @@ public final class FeedReader implements Closeable {
         return null;
       }
       return answer;
+    } catch (KeyRevokedException e) {
+      throw e;
     } catch (IOException e) {
       causes.add(describeCause(String.valueOf(e.getMessage())));
       return null;

@@ -14,6 +14,7 @@ import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.transport.TransportSettings;
 import java.io.IOException;
@@ -58,7 +59,9 @@ final class FakeSequencer implements Network.BulkHandler {
   public void handle(byte[] request, BulkMessage response) throws IOException {
     BulkMessage message = new BulkMessage();
     message.append(request);
-    long nonce = FeedEnvelope.forRequests(environment, key, settings).openMessage(message);
+    FeedEnvelope envelope =
+        FeedEnvelope.forServer(environment, key.openKeyring(Principals.FEED), settings);
+    long nonce = envelope.openMessage(message);
     long sequence =
         new Buffer(message.getArray())
             .getLong(message.getOffset() + FetchRequestDecoder.sequenceEncodingOffset());
@@ -70,7 +73,7 @@ final class FakeSequencer implements Network.BulkHandler {
                 .getShort(message.getOffset() + FetchRequestDecoder.maxWaitMsEncodingOffset())
             != 0;
     LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
-    FeedEnvelope envelope = FeedEnvelope.forResponses(environment, key, settings);
+
     if (ticket == TicketTable.NO_TICKET) {
       envelope.beginMessage(response, nonce);
       int offset = response.claim(Long.BYTES);

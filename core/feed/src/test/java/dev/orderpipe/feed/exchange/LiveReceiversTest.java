@@ -251,7 +251,7 @@ class LiveReceiversTest {
     receivedSequence = sequence;
   }
 
-  private FeedReader openAtOldest() {
+  private FeedReader openAtOldest() throws IOException {
     FeedReader oldest = new FeedReader(client.createCopy(), 1, 0);
     assertThat(oldest.trySkipToRetainedRecord()).isTrue();
     return oldest;

@@ -52,16 +52,29 @@ final class OpenSslAesCtr implements AesCtr {
   }
 
   private void applyKeystream(byte[] key, byte[] data, int offset, int length) {
+    try {
+      setCounter(key, data, offset + length);
+      encryptChunks(data, offset, length);
+    } finally {
+      Reference.reachabilityFence(this);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each keystream has its own array.
+  private void setCounter(byte[] key, byte[] data, int counterOffset) {
     long keyAddress = 0;
     if (key != contextKey) {
       memory.bytes.put(0, key, 0, KEY_BYTES);
       keyAddress = memory.address;
       contextKey = key;
     }
-    memory.bytes.put(COUNTER_OFFSET, data, offset + length, BLOCK_BYTES);
+    memory.bytes.put(COUNTER_OFFSET, data, counterOffset, BLOCK_BYTES);
     Invariants.check(
         initialize.call(context, 0, 0, keyAddress, memory.address + COUNTER_OFFSET) == 1,
         "OpenSSL sets the counter");
+  }
+
+  private void encryptChunks(byte[] data, int offset, int length) {
     long chunk = memory.address + CHUNK_OFFSET;
     long outputLength = memory.address + OUTPUT_LENGTH_OFFSET;
     for (int position = 0; position < length; position += CHUNK_BYTES) {
@@ -71,6 +84,5 @@ final class OpenSslAesCtr implements AesCtr {
           update.call(context, chunk, outputLength, chunk, chunkLength) == 1, "OpenSSL encrypts");
       memory.bytes.get(CHUNK_OFFSET, data, offset + position, chunkLength);
     }
-    Reference.reachabilityFence(this);
   }
 }

@@ -2,8 +2,8 @@ package dev.orderpipe.protocol.auth;
 
 import static dev.orderpipe.io.Gmac.TAG_BYTES;
 
-import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Gmac;
+import dev.orderpipe.io.Sha256;
 import java.security.GeneralSecurityException;
 import java.util.Objects;
 import javax.crypto.Cipher;
@@ -26,9 +26,10 @@ public final class GmacAuthenticator {
   private final @Nullable Gmac nativeGmac;
   private @Nullable Cipher cipher;
 
-  public GmacAuthenticator(Environment environment, Key hmacKey) {
-    hmac = new Authenticator(environment.createSha256(), hmacKey, "gmac tag");
-    nativeGmac = environment.createNativeGmac();
+  /** The authenticators of one thread can share {@code nativeGmac} and {@code sha256}. */
+  public GmacAuthenticator(@Nullable Gmac nativeGmac, Sha256 sha256, Key hmacKey) {
+    hmac = new Authenticator(sha256, hmacKey, "gmac tag");
+    this.nativeGmac = nativeGmac;
   }
 
   public boolean canSign() {

@@ -2,6 +2,8 @@ package dev.orderpipe.protocol.auth;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.orderpipe.protocol.Ranges;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Arrays;
@@ -16,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * An immutable 256-bit secret. Nodes share the node key. Every other key is derived from it by a
  * one-way function, so nodes need no list of client keys and a client learns no key but its own.
  */
-public final class Key {
-  private static final int LENGTH_BYTES = 32;
+public final class Key implements KeySource {
+  public static final int LENGTH_BYTES = 32;
   private static final String MAC_ALGORITHM = "HmacSHA256";
 
   private final byte[] bytes;
@@ -41,7 +43,19 @@ public final class Key {
     return new Key(HexFormat.of().parseHex(text));
   }
 
-  /** Derives from the node key the key of a gateway, or of {@link Principals#OPERATOR}. */
+  /** Wraps a copy of {@link #LENGTH_BYTES} bytes. */
+  public static Key fromBytes(byte[] bytes) {
+    Ranges.checkRange("the length of a key", bytes.length, LENGTH_BYTES, LENGTH_BYTES);
+    return new Key(bytes.clone());
+  }
+
+  /** Returns a keyring in memory, with this as generation 0 and issue 0. */
+  @Override
+  public Keyring openKeyring(int principal) {
+    return new Keyring(KeyBundle.createInitial(principal, this));
+  }
+
+  /** Derives from the node key the first issue of a client's key. */
   public Key deriveClientKey(int principal) {
     return deriveKey("client " + Principals.requireValid(principal));
   }
@@ -53,13 +67,15 @@ public final class Key {
 
   /** Returns a key that nobody can compute without all of the independent {@code shares}. */
   public static Key combine(List<Key> shares) {
-    byte[] sum = new byte[LENGTH_BYTES];
-    for (Key share : shares) {
-      for (int index = 0; index < LENGTH_BYTES; index++) {
-        sum[index] ^= share.bytes[index];
-      }
+    return shares.stream().reduce(Key::xorKey).orElseThrow().deriveKey("combination");
+  }
+
+  Key xorKey(Key other) {
+    byte[] sum = bytes.clone();
+    for (int index = 0; index < LENGTH_BYTES; index++) {
+      sum[index] ^= other.bytes[index];
     }
-    return new Key(sum).deriveKey("combination");
+    return new Key(sum);
   }
 
   /** Derives a key that is independent of those with another {@code purpose}. */
@@ -98,5 +114,10 @@ public final class Key {
   @Override
   public String toString() {
     return "Key[redacted]";
+  }
+
+  /** Returns a value that tells keys apart without revealing them. It is never 0. */
+  public long computeFingerprint() {
+    return ByteBuffer.wrap(deriveKey("fingerprint").bytes).getLong() | 1;
   }
 }

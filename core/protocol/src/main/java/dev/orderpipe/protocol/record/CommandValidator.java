@@ -41,6 +41,8 @@ final class CommandValidator {
       case INSTRUMENT_QUERY -> endsWithName(input, 0, Limits.MAX_SYMBOL_LENGTH);
       case END_OF_DAY, ACTIVATE_VERSION, RESIZE, VENUE_CONFIRMATION ->
           hasTexts(input, COMMAND_TEXT_COUNT);
+      case CHANGE_KEYS ->
+          hasTexts(input, COMMAND_TEXT_COUNT + 1) && KeyChangeCodec.hasValidFields(input);
       case KILL_SWITCH ->
           skipTexts(input, COMMAND_TEXT_COUNT) <= getEndOffset(input) && isValidKillSwitch(input);
       case ORDER_LIMIT -> hasTexts(input, COMMAND_TEXT_COUNT) && isValidOrderLimit(buffer, offset);

@@ -61,6 +61,7 @@ public enum RecordType {
   VENUE_CONFIRMATION(
       VenueConfirmationEncoder.TEMPLATE_ID, VenueConfirmationEncoder.BLOCK_LENGTH, Sender.OPERATOR),
   MAX_PRICE_AGE(MaxPriceAgeEncoder.TEMPLATE_ID, MaxPriceAgeEncoder.BLOCK_LENGTH, Sender.OPERATOR),
+  CHANGE_KEYS(ChangeKeysEncoder.TEMPLATE_ID, ChangeKeysEncoder.BLOCK_LENGTH, Sender.OPERATOR),
   RESIZE(ResizeEncoder.TEMPLATE_ID, ResizeEncoder.BLOCK_LENGTH, Sender.OPERATOR),
 
   // control-entries.xml

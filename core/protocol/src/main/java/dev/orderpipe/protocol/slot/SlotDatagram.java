@@ -1,6 +1,5 @@
 package dev.orderpipe.protocol.slot;
 
-import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.auth.SivCipher;
 import java.nio.ByteBuffer;
@@ -12,44 +11,51 @@ import org.jspecify.annotations.Nullable;
  * One encrypted {@link SlotMessage}. Unlike the transport's datagrams it names no slot and has no
  * counter, because its receiver may be a supervisor, a fenced node or a node at an unknown address.
  *
- * @param principal the client whose key signs the datagram, in either direction, or {@link #NODES}
+ * @param principal the client whose key seals the datagram, in either direction, or {@link #NODES}
+ * @param generation of that key
+ * @param issue of that key
  */
-public record SlotDatagram(int partition, int principal, SlotMessage message) {
-  /** The principal of datagrams among nodes and supervisors, which the node key signs. */
-  public static final int NODES = -1;
+public record SlotDatagram(
+    int partition, int principal, int generation, int issue, SlotMessage message) {
+  /** The principal of datagrams among nodes and supervisors, which the node key seals. */
+  public static final int NODES = Principals.NODES;
 
   /** The first byte, where the transport's envelope has its format version. */
   public static final byte FORMAT = 0x53;
 
   private static final int PARTITION_OFFSET = 1 + Long.BYTES;
-  private static final int HEADER_BYTES = PARTITION_OFFSET + 2 * Short.BYTES;
+  private static final int KEY_ID_OFFSET = PARTITION_OFFSET + 2 * Short.BYTES;
+  private static final int TYPE_OFFSET = KEY_ID_OFFSET + 2;
 
-  /** The header and the message's type, which selects the ID that the header must have. */
-  private static final int CLEAR_BYTES = HEADER_BYTES + 1;
+  /** The header includes the message's type, which selects the ID that the header must have. */
+  private static final int HEADER_BYTES = TYPE_OFFSET + 1;
 
-  private static final int MAX_BYTES =
-      HEADER_BYTES
-          + Math.max(1 + SlotTable.MAX_ENCODED_BYTES, SiteMessageCodec.MAX_BYTES)
-          + SivCipher.TAG_BYTES;
-
-  /** Returns the key of {@code principal}, for a process that holds the node key. */
-  public static Key deriveKey(Key nodeKey, int principal) {
-    return principal == NODES ? nodeKey : nodeKey.deriveClientKey(principal);
+  /** Returns a datagram with the same key, for the opposite direction. */
+  public SlotDatagram createAnswer(SlotMessage answer) {
+    return new SlotDatagram(partition, principal, generation, issue, answer);
   }
 
-  public byte[] encode(long clusterId, SlotCiphers ciphers) {
-    ByteBuffer output = ByteBuffer.allocate(MAX_BYTES);
-    output.order(ByteOrder.LITTLE_ENDIAN).put(FORMAT).putLong(clusterId);
+  /** Returns null if this process has retired the key meanwhile. */
+  public byte @Nullable [] encode(long clusterId, long siteId, SlotCiphers ciphers) {
+    SivCipher cipher =
+        ciphers.findGeneration(generation) == generation
+            ? ciphers.findCipher(principal, generation, issue)
+            : null;
+    if (cipher == null) {
+      return null;
+    }
+    int maxMessageBytes =
+        message instanceof KeyMessage key
+            ? KeyMessageCodec.getMaxBytes(key)
+            : Math.max(1 + SlotTable.MAX_ENCODED_BYTES, SiteMessageCodec.MAX_BYTES);
+    ByteBuffer output = ByteBuffer.allocate(TYPE_OFFSET + maxMessageBytes);
+    output.order(ByteOrder.LITTLE_ENDIAN).put(FORMAT).putLong(0);
     output.putChar((char) partition).putShort((short) principal);
-    SlotMessageCodec.writeMessage(message, output);
+    SlotMessageCodec.writeMessage(message, output.put((byte) generation).put((byte) issue));
+    output.putLong(1, namesCluster(output.get(TYPE_OFFSET)) ? clusterId : siteId);
     byte[] data = Arrays.copyOf(output.array(), output.position() + SivCipher.TAG_BYTES);
-    ciphers.getCipher(principal).sealMessage(data, 0, CLEAR_BYTES, output.position());
+    cipher.sealMessage(data, 0, HEADER_BYTES, output.position());
     return data;
-  }
-
-  /** Returns whether the bytes have the type of a {@link SiteMessage}, unauthenticated. */
-  public static boolean isSiteMessage(byte[] data, int offset, int length) {
-    return length > HEADER_BYTES && data[offset + HEADER_BYTES] >= SiteMessageCodec.FIRST_TYPE;
   }
 
   /** Returns the partition that the bytes name, unauthenticated, or -1 for another format. */
@@ -59,26 +65,44 @@ public record SlotDatagram(int partition, int principal, SlotMessage message) {
         : ByteBuffer.wrap(data).order(ByteOrder.LITTLE_ENDIAN).getChar(offset + PARTITION_OFFSET);
   }
 
+  /** Returns the unauthenticated key ID of bytes that have a {@link #findPartition partition}. */
+  public static int getKeyId(byte[] data, int offset) {
+    return Byte.toUnsignedInt(data[offset + KEY_ID_OFFSET]);
+  }
+
   /**
    * Decrypts in place. Returns null unless the bytes are an authentic, well-formed datagram of the
-   * cluster.
+   * site, or one that crosses between the cluster's sites.
    */
   public static @Nullable SlotDatagram decode(
-      long clusterId, SlotCiphers ciphers, byte[] data, int offset, int length) {
-    int signedLength = length - SivCipher.TAG_BYTES;
-    if (signedLength < CLEAR_BYTES || length > MAX_BYTES) {
+      long clusterId, long siteId, SlotCiphers ciphers, byte[] data, int offset, int length) {
+    int sealedLength = length - SivCipher.TAG_BYTES;
+    if (sealedLength < HEADER_BYTES) {
       return null;
     }
-    ByteBuffer input = ByteBuffer.wrap(data, offset, signedLength).order(ByteOrder.LITTLE_ENDIAN);
-    if (input.get() != FORMAT || input.getLong() != clusterId) {
+    ByteBuffer input = ByteBuffer.wrap(data, offset, sealedLength).order(ByteOrder.LITTLE_ENDIAN);
+    if (input.get() != FORMAT
+        || input.getLong() != (namesCluster(data[offset + TYPE_OFFSET]) ? clusterId : siteId)) {
       return null;
     }
     int partition = input.getChar();
     int principal = input.getShort();
-    boolean authentic =
-        (principal == NODES || Principals.isValid(principal))
-            && ciphers.getCipher(principal).openMessage(data, offset, CLEAR_BYTES, signedLength);
-    SlotMessage message = authentic ? SlotMessageCodec.readMessage(input) : null;
-    return message == null ? null : new SlotDatagram(partition, principal, message);
+    int generation = ciphers.findGeneration(input.get());
+    int issue = Byte.toUnsignedInt(input.get());
+    SivCipher cipher =
+        principal == NODES || Principals.isValid(principal)
+            ? ciphers.findCipher(principal, generation, issue)
+            : null;
+    SlotMessage message =
+        cipher != null && cipher.openMessage(data, offset, HEADER_BYTES, sealedLength)
+            ? SlotMessageCodec.readMessage(input)
+            : null;
+    return message == null
+        ? null
+        : new SlotDatagram(partition, principal, generation, issue, message);
+  }
+
+  private static boolean namesCluster(byte type) {
+    return type >= SiteMessageCodec.FIRST_TYPE;
   }
 }

@@ -5,7 +5,8 @@ import java.net.InetAddress;
 
 /** A message about the location of a partition's slots. Each may be lost, delayed or repeated. */
 public sealed interface SlotMessage
-    permits SiteMessage,
+    permits KeyMessage,
+        SiteMessage,
         SlotMessage.TableRequest,
         SlotMessage.TableUpdate,
         SlotMessage.HostRequest,

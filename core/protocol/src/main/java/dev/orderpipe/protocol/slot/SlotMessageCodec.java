@@ -29,6 +29,7 @@ final class SlotMessageCodec {
 
   static void writeMessage(SlotMessage message, ByteBuffer output) {
     switch (message) {
+      case KeyMessage key -> KeyMessageCodec.writeMessage(key, output);
       case SiteMessage site -> SiteMessageCodec.writeMessage(site, output);
       case TableRequest(int knownVersion) -> output.put(TABLE_REQUEST).putInt(knownVersion);
       case TableUpdate(SlotTable table) -> table.writeTo(output.put(TABLE_UPDATE));
@@ -84,7 +85,10 @@ final class SlotMessageCodec {
               SlotFields.readAddress(input).getAddress());
       case REPLACE_RESPONSE ->
           new ReplaceResponse(input.getLong(), input.getLong(), VERDICTS.get(input.get()));
-      default -> SiteMessageCodec.readFields(type, input);
+      default ->
+          type >= KeyMessageCodec.FIRST_TYPE
+              ? KeyMessageCodec.readFields(type, input)
+              : SiteMessageCodec.readFields(type, input);
     };
   }
 }

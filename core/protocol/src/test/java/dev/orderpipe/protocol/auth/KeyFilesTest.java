@@ -24,10 +24,10 @@ class KeyFilesTest {
 
   @Test
   void derivesDistinctClientKeysFromNodeKey() throws IOException {
-    Key nodeKey = keyFiles.readNodeKey();
+    Key nodeKey = getKey(keyFiles.readNodeKey());
     List<Key> keys = new ArrayList<>(List.of(nodeKey));
     for (int principal = 0; principal <= 2; principal++) {
-      keys.add(keyFiles.readClientKey(principal));
+      keys.add(getKey(keyFiles.readClientKey(principal)));
       assertThat(keys.getLast()).isEqualTo(nodeKey.deriveClientKey(principal));
     }
     assertThat(keys).doesNotHaveDuplicates();
@@ -51,14 +51,15 @@ class KeyFilesTest {
     keyFiles.addMissingFeedKey();
 
     assertThat(keyFiles.getFeedKeyFile()).isNotEmptyFile();
-    assertThat(keyFiles.readClientKey(3)).isEqualTo(keyFiles.readNodeKey().deriveClientKey(3));
+    assertThat(getKey(keyFiles.readClientKey(3)))
+        .isEqualTo(getKey(keyFiles.readNodeKey()).deriveClientKey(3));
   }
 
   @Test
   void neverOverwritesKeys() throws IOException {
-    Key expected = keyFiles.readNodeKey();
+    Key expected = getKey(keyFiles.readNodeKey());
     assertThatThrownBy(() -> keyFiles.generateKeys(2)).isInstanceOf(IOException.class);
-    assertThat(keyFiles.readNodeKey()).isEqualTo(expected);
+    assertThat(getKey(keyFiles.readNodeKey())).isEqualTo(expected);
   }
 
   @Test
@@ -67,5 +68,9 @@ class KeyFilesTest {
     assertThatThrownBy(keyFiles::readNodeKey).hasMessageContaining("node.key is malformed");
     assertThatThrownBy(() -> keyFiles.readClientKey(3))
         .hasMessageContaining("gateway-3.key does not exist");
+  }
+
+  private static Key getKey(Keyring keyring) {
+    return keyring.getKeys().keys().lastEntry().getValue();
   }
 }

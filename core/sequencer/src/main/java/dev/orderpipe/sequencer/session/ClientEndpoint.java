@@ -117,6 +117,7 @@ public final class ClientEndpoint {
   public void onClientMessage(
       Sender client, MessageType type, Buffer buffer, int offset, int length) {
     route.set(client.getPrincipal(), client.getAddress(), null);
+    route.setKeyIssue(transport.getKeyIssue(client.getPrincipal()));
     if (!decodeMessage(type, buffer, offset, length)) {
       invalidCount.incrementAndGet();
     } else if (intake != null) {
@@ -182,6 +183,9 @@ public final class ClientEndpoint {
   }
 
   private void deliverMessage(SessionIntake intake, MessageType type, int length) {
+    if (intake.isRevoked(route)) {
+      return; // The transport tells the client, once the revocation is committed.
+    }
     switch (type) {
       case SESSION_PROBE -> {
         if (probe.overloaded() != 0) {

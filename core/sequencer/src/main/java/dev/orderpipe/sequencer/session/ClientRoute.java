@@ -9,6 +9,7 @@ final class ClientRoute {
   private static final InetSocketAddress UNSET_ADDRESS = InetSocketAddress.createUnresolved("", 0);
 
   private int principal;
+  private int keyIssue;
   private InetSocketAddress address = UNSET_ADDRESS;
   private @Nullable NodeId relay;
 
@@ -21,7 +22,17 @@ final class ClientRoute {
   }
 
   ClientRoute copyFrom(ClientRoute other) {
+    keyIssue = other.keyIssue;
     return set(other.principal, other.address, other.relay);
+  }
+
+  void setKeyIssue(int issue) {
+    keyIssue = issue;
+  }
+
+  /** Returns the issue of the key that authenticated the message. */
+  int getKeyIssue() {
+    return keyIssue;
   }
 
   int getPrincipal() {

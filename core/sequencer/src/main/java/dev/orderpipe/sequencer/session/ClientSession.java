@@ -12,6 +12,9 @@ final class ClientSession {
   /** All messages in flight after a lost one show the same gap. It is reported only this often. */
   private static final long GAP_REPORT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  /** A rotation waits 20 s for old keys, so a gateway that has crashed only delays it. */
+  private static final long MAX_SILENCE_NS = TimeUnit.SECONDS.toNanos(12);
+
   static final long UNKNOWN_AGE = Long.MAX_VALUE;
 
   private final long number;
@@ -53,6 +56,10 @@ final class ClientSession {
             initialAgeNs == UNKNOWN_AGE ? UNKNOWN_AGE : initialAgeNs + (nowNs - creationNs))
         .putHolderHost(holderHost, 0, Addresses.LENGTH)
         .holderPort(holderPort);
+  }
+
+  boolean mayBeRunning(long nowNs) {
+    return nowNs - lastMessageNs < MAX_SILENCE_NS;
   }
 
   boolean isExpired(long nowNs) {

@@ -60,6 +60,9 @@ final class FairBatcher {
       if (!queue.hasReleasedRequests() || turnBytes < MAX_SINGLE_RECORD_RUN_BYTES) {
         endTurn();
       }
+      if (queue.endsBatches()) {
+        return;
+      }
     }
   }
 

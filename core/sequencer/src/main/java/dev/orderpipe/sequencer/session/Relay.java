@@ -46,6 +46,7 @@ final class Relay {
         .wrap(outbox.getBuffer(), outbox.claim(MessageType.RELAYED, HEADER_BYTES + length))
         .innerType(type.getCode())
         .principal(route.getPrincipal())
+        .keyIssue((short) route.getKeyIssue())
         .putAddress(Addresses.encode(route.getAddress()), 0, Addresses.LENGTH)
         .port(route.getAddress().getPort());
     outbox.getBuffer().putBytes(encoder.limit(), body, offset, length);
@@ -60,6 +61,7 @@ final class Relay {
     decoder.wrap(buffer, offset, HEADER_BYTES, RelayedDecoder.SCHEMA_VERSION);
     int addressOffset = offset + RelayedDecoder.addressEncodingOffset();
     route.set(decoder.principal(), Addresses.decode(buffer, addressOffset, decoder.port()), member);
+    route.setKeyIssue(decoder.keyIssue());
     return MessageType.fromCode(decoder.innerType());
   }
 }

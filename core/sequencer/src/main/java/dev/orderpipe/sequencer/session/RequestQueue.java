@@ -31,6 +31,8 @@ final class RequestQueue {
   /** Only the requests before this number may be stamped; see {@link PrefetchGate}. */
   private long releasedNumber = NOT_HELD;
 
+  private boolean endsBatches;
+
   RequestQueue(int sessionId, long nextRequestNumber, int credit) {
     this.sessionId = sessionId;
     this.credit = credit;
@@ -119,6 +121,15 @@ final class RequestQueue {
       tail = 0;
     }
     return reservedBytes;
+  }
+
+  /** Lets the leader apply each run of this queue before it stamps another session's requests. */
+  void endBatchAfterEachRun() {
+    endsBatches = true;
+  }
+
+  boolean endsBatches() {
+    return endsBatches;
   }
 
   /** Holds all queued and later requests until {@link #releaseRequests}. */

@@ -7,6 +7,7 @@ import dev.orderpipe.control.state.Session;
 import dev.orderpipe.control.state.SessionTable;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.protocol.Sessions;
+import dev.orderpipe.protocol.auth.KeyTable;
 import dev.orderpipe.protocol.control.RequestsDecoder;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.sequencer.session.SessionChanges.OpenRequest;
@@ -28,13 +29,18 @@ public final class SessionIntake {
 
   private final @Nullable ClientSession[] sessions = new ClientSession[Sessions.COUNT];
   private final SessionChanges changes = new SessionChanges();
+  private final OperatorNames operatorNames = new OperatorNames();
   private final BatchController batching;
   private final Stamper stamper;
   private final SessionTable table;
   private final StatusSender statusSender;
+  private final Transport transport;
   private final Clock clock;
   private final FairBatcher batcher;
   private final PrefetchGates gates;
+
+  /** The last table for whose revocations the closes were queued. */
+  private KeyTable enforcedKeys = KeyTable.INITIAL;
 
   SessionIntake(
       Stamper stamper,
@@ -46,6 +52,7 @@ public final class SessionIntake {
     this.stamper = stamper;
     this.batching = batching;
     this.statusSender = statusSender;
+    this.transport = transport;
     this.clock = clock;
     table = stamper.getState().getSessions();
     batcher = new FairBatcher(maxPayloadBytes, this::announceCredit);
@@ -53,10 +60,9 @@ public final class SessionIntake {
     for (int id = 0; id < Sessions.COUNT; id++) {
       InetSocketAddress address = table.getSession(id).address();
       if (address != null) {
-        addSession(
-            id,
-            new ClientRoute().set(Sessions.getPrincipal(id), address, null),
-            computeAgeNs(table.getSession(id)));
+        ClientRoute route = new ClientRoute().set(Sessions.getPrincipal(id), address, null);
+        route.setKeyIssue(stamper.getState().getKeys().getIssue(route.getPrincipal()));
+        addSession(id, route, computeAgeNs(table.getSession(id)));
       }
     }
   }
@@ -96,13 +102,7 @@ public final class SessionIntake {
     session.recordMessage(nowNs);
     RequestQueue queue = session.getQueue();
     boolean wasEmpty = queue.isEmpty();
-    IntakeResult result =
-        queue.offerRequests(
-            requests.firstRequestNumber(),
-            requests.oldestUnanswered(),
-            requests.buffer(),
-            requests.limit(),
-            recordBytes);
+    IntakeResult result = offerRequests(queue, requests, recordBytes);
     if (result == IntakeResult.ACCEPTED) {
       session.getRoute().copyFrom(route);
       if (queue.getReleasedNumber() == RequestQueue.NOT_HELD) {
@@ -112,6 +112,34 @@ public final class SessionIntake {
       statusSender.sendStatus(route, session.getId(), session, /* gap= */ true);
     }
     return result;
+  }
+
+  private IntakeResult offerRequests(
+      RequestQueue queue, RequestsDecoder requests, int recordBytes) {
+    long firstNumber = requests.firstRequestNumber();
+    long oldestUnanswered = requests.oldestUnanswered();
+    if (Sessions.isGateway(queue.getSessionId())) {
+      return queue.offerRequests(
+          firstNumber, oldestUnanswered, requests.buffer(), requests.limit(), recordBytes);
+    }
+    if (!operatorNames.rewriteRecords(
+        stamper.getState().getKeys(),
+        Sessions.getPrincipal(queue.getSessionId()),
+        requests.buffer(),
+        requests.limit(),
+        recordBytes)) {
+      return IntakeResult.MALFORMED;
+    }
+    if (operatorNames.hasKeyChange()) {
+      queue.endBatchAfterEachRun();
+    }
+    return queue.offerRequests(
+        firstNumber, oldestUnanswered, operatorNames.getRecords(), 0, operatorNames.getLength());
+  }
+
+  /** Returns whether the log, with its uncommitted entries, has revoked the key of a message. */
+  boolean isRevoked(ClientRoute route) {
+    return stamper.getState().getKeys().isRevoked(route.getPrincipal(), route.getKeyIssue());
   }
 
   private void admitRequests(RequestQueue queue, boolean wasEmpty, int recordBytes, long nowNs) {
@@ -128,6 +156,20 @@ public final class SessionIntake {
 
   public PrefetchGates getPrefetchGates() {
     return gates;
+  }
+
+  /** Delays a retirement while a gateway with an old key may only be cut off or paused. */
+  public void recordOutdatedKeys() {
+    KeyTable keys = stamper.getState().getKeys();
+    if (keys.getActiveGeneration() > keys.getOldestGeneration()) {
+      long nowNs = clock.getMonotonicNs();
+      for (int id = 1; id < Sessions.FIRST_OPERATOR; id++) {
+        ClientSession session = sessions[id];
+        if (session != null && session.mayBeRunning(nowNs)) {
+          transport.recordKeyIfOutdated(id, nowNs);
+        }
+      }
+    }
   }
 
   /** Queues the close of every operator session whose client is gone. */
@@ -148,7 +190,22 @@ public final class SessionIntake {
   /** Stamps one close, one open or one batch of requests. Returns false if nothing waits. */
   public boolean stampNextBatch() {
     // Closes precede opens, so a queued close never refers to a session that was fenced meanwhile.
+    closeRevokedSessions();
     return stampClose() || stampOpen() || stampRequests();
+  }
+
+  /** A revocation ends its batch, so none of these sessions' requests follows it in the log. */
+  @SuppressWarnings("ReferenceEquality") // The state keeps its table until a change.
+  private void closeRevokedSessions() {
+    KeyTable keys = stamper.getState().getKeys();
+    if (keys != enforcedKeys) {
+      enforcedKeys = keys;
+      for (ClientSession session : sessions) {
+        if (session != null && isRevoked(session.getRoute())) {
+          changes.addClose(session);
+        }
+      }
+    }
   }
 
   private boolean stampClose() {
@@ -165,7 +222,7 @@ public final class SessionIntake {
     for (OpenRequest open = changes.pollOpen(); open != null; open = changes.pollOpen()) {
       ClientRoute route = open.route();
       int id = table.selectSessionToOpen(route.getPrincipal(), open.expectedNumber(), open.nonce());
-      if (id != SessionTable.NO_SESSION) {
+      if (id != SessionTable.NO_SESSION && !isRevoked(route)) {
         long sequence = stamper.getState().getLastSequence() + 1;
         stamper.stampRecord(
             new SessionOpened(id, sequence, open.gatewayEpoch(), open.nonce(), route.getAddress()));

@@ -60,7 +60,7 @@ final class StatusSender {
   int findSessionId(int principal, long nonce) {
     return Sessions.isGateway(principal)
         ? principal
-        : committed.getSessions().findOperatorSession(nonce);
+        : committed.getSessions().findOperatorSession(principal, nonce);
   }
 
   /** {@code leaderSession} supplies the credit, if it is the committed session. */

@@ -242,7 +242,7 @@ public final class ReplyStateMachine implements StateMachine {
       case DAYS_CHANGED -> decisions.dropBefore(getFirstKeptSequence(input));
       case SPLIT_COMMITTED ->
           sessions.applySplit(SplitCommit.decodeRecord(input), input.getSequence());
-      case ACTIVATE_VERSION -> {}
+      case ACTIVATE_VERSION, CHANGE_KEYS -> {}
       default -> {
         if (input.getRecordType().getSender() != RecordType.Sender.SEQUENCER) {
           throw input.createUnexpectedTypeError();

@@ -260,7 +260,7 @@ public final class RiskStateMachine implements StateMachine {
       case SPLIT_COMMITTED ->
           splitSweeper.beginSweep(SplitCommit.decodeRecord(input), input.getSequence());
       case CHECKPOINT -> tableSet.countCheckpoint();
-      case ACTIVATE_VERSION -> {}
+      case ACTIVATE_VERSION, CHANGE_KEYS -> {}
       default -> {
         if (input.getRecordType().getSender() != RecordType.Sender.SEQUENCER) {
           throw input.createUnexpectedTypeError();

@@ -8,6 +8,8 @@ import dev.orderpipe.io.Network;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeyBundle;
 import dev.orderpipe.protocol.auth.Primitives;
 import dev.orderpipe.protocol.auth.SivCipher;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
@@ -120,7 +122,7 @@ public final class BulkTransport {
       }
       case REPLAY -> throw countRejection(Rejection.REPLAY);
     }
-    sealMessage(response, getResponsePurpose(request));
+    sealMessage(response, getResponsePurpose(request), readEnvelope(request).keyId());
   }
 
   /** Blocks until the response or a timeout, so only {@code Worker} jobs call it. */
@@ -141,13 +143,13 @@ public final class BulkTransport {
     throw new IOException(target + " changed its challenge in " + MAX_ATTEMPTS + " attempts");
   }
 
-  private byte[] createRequest(NodeId target, long challenge, byte[] body) {
+  private byte[] createRequest(NodeId target, long challenge, byte[] body) throws IOException {
     BulkMessage request = new BulkMessage();
     beginMessage(request, Endpoints.ofNode(target));
     appendLong(request, challenge);
     appendLong(request, clock.getEpochMicros()); // A memory snapshot reverts the counter.
     request.append(body);
-    sealMessage(request, REQUEST_PURPOSE);
+    sealMessage(request, REQUEST_PURPOSE, getKeys().getSendingGeneration());
     return request.toByteArray();
   }
 
@@ -171,10 +173,12 @@ public final class BulkTransport {
         counter.incrementAndGet());
   }
 
-  private void sealMessage(BulkMessage message, String purpose) {
+  private void sealMessage(BulkMessage message, String purpose, int keyId) throws IOException {
+    Key key = getKey(keyId);
     int signedLength = message.claim(SivCipher.TAG_BYTES);
+    new EnvelopeEncoder().wrap(new Buffer(message.getArray()), 0).keyId((short) (keyId & 0xff));
     Primitives primitives = takePrimitives();
-    new SivCipher(primitives, identity.key(), purpose)
+    new SivCipher(primitives, key, purpose)
         .sealMessage(message.getArray(), 0, ENVELOPE_BYTES, signedLength);
     idlePrimitives.push(primitives);
   }
@@ -184,8 +188,9 @@ public final class BulkTransport {
     Rejection rejection =
         identity.checkEnvelope(readEnvelope(message.getArray()), message.getLength());
     if (rejection == null) {
+      Key key = getKey(readEnvelope(message.getArray()).keyId());
       Primitives primitives = takePrimitives();
-      SivCipher cipher = new SivCipher(primitives, identity.key(), purpose);
+      SivCipher cipher = new SivCipher(primitives, key, purpose);
       boolean isAuthentic = cipher.openMessage(message.getArray(), 0, ENVELOPE_BYTES, signedLength);
       idlePrimitives.push(primitives);
       rejection = isAuthentic ? null : Rejection.AUTHENTICATION_FAILURE;
@@ -194,6 +199,19 @@ public final class BulkTransport {
       throw countRejection(rejection);
     }
     message.trim(ENVELOPE_BYTES, SivCipher.TAG_BYTES);
+  }
+
+  private KeyBundle getKeys() {
+    return identity.keys().getKeyrings().getFirst().getKeys();
+  }
+
+  private Key getKey(int keyId) throws IOException {
+    KeyBundle keys = getKeys();
+    Key key = keys.keys().get(keys.findGeneration(keyId));
+    if (key == null) {
+      throw countRejection(Rejection.UNKNOWN_KEY);
+    }
+    return key;
   }
 
   private Primitives takePrimitives() {

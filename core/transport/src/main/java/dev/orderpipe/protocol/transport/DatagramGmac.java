@@ -1,12 +1,13 @@
 package dev.orderpipe.protocol.transport;
 
-import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Gmac;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.auth.GmacAuthenticator;
 import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.Primitives;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The GMAC of datagrams between nodes. Each boot of a node has its own key, and counter and
@@ -22,8 +23,8 @@ final class DatagramGmac {
   private final GmacAuthenticator authenticator;
   private final Key nodeKey;
 
-  DatagramGmac(Environment environment, Key nodeKey) {
-    authenticator = new GmacAuthenticator(environment, nodeKey);
+  DatagramGmac(@Nullable Gmac nativeGmac, Primitives primitives, Key nodeKey) {
+    authenticator = new GmacAuthenticator(nativeGmac, primitives.sha256(), nodeKey);
     this.nodeKey = nodeKey;
   }
 

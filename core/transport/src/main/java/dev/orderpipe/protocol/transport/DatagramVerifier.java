@@ -1,6 +1,7 @@
 package dev.orderpipe.protocol.transport;
 
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import org.jspecify.annotations.Nullable;
 
@@ -25,16 +26,12 @@ final class DatagramVerifier {
     return overflows;
   }
 
-  GatewayRanges getRanges() {
-    return ciphers.getRanges();
-  }
-
   InboundStreams getStreams(int source) {
     InboundStreams streams = sources[source];
     if (streams == null) {
       streams =
           new InboundStreams(
-              source == Endpoints.FIRST_CLIENT
+              Principals.isOperator(Endpoints.toPrincipal(source))
                   ? InboundStreams.OPERATOR_CAPACITY
                   : InboundStreams.CAPACITY,
               overflows);
@@ -47,8 +44,9 @@ final class DatagramVerifier {
   @Nullable Rejection authenticateDatagram(EnvelopeDecoder envelope, int end) {
     int source = envelope.source();
 
-    if (!ciphers.selectCipher(envelope).openPacket(envelope, end)) {
-      return Rejection.AUTHENTICATION_FAILURE;
+    Rejection rejection = ciphers.openPacket(envelope, end);
+    if (rejection != null) {
+      return rejection;
     }
     if (Endpoints.isNode(source)
         && directory.isFenced(NodeId.ALL.get(source), envelope.slotTableVersion())) {

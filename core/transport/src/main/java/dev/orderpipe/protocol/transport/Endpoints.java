@@ -1,6 +1,5 @@
 package dev.orderpipe.protocol.transport;
 
-import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Principals;
@@ -10,7 +9,7 @@ final class Endpoints {
   private static final int FIRST_GROUP = NodeId.COUNT;
   static final int FIRST_CLIENT = FIRST_GROUP + Role.ALL.size();
 
-  static final int COUNT = FIRST_CLIENT + Limits.MAX_GATEWAY_ID + 1;
+  static final int COUNT = FIRST_CLIENT + Principals.CLIENT_COUNT;
 
   private Endpoints() {}
 

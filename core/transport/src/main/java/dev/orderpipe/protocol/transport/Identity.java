@@ -1,49 +1,30 @@
 package dev.orderpipe.protocol.transport;
 
+import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.PeerKeys;
 import dev.orderpipe.protocol.auth.SivCipher;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import dev.orderpipe.protocol.transport.codec.EnvelopeEncoder;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The local endpoint and its credentials.
- *
- * @param key the node key on a node, otherwise the client's own key
- * @param extraKeys of the gateways with the next IDs, which share this endpoint's datagrams
- */
+/** The local endpoint and its keys. */
 record Identity(
     TransportSettings settings,
     NodeDirectory directory,
     int endpoint,
     long bootId,
-    Key key,
-    List<Key> extraKeys,
+    PeerKeys keys,
     ActiveVersion activeVersion) {
   static final short FORMAT_VERSION = 5;
-
-  Identity(
-      TransportSettings settings,
-      NodeDirectory directory,
-      int endpoint,
-      long bootId,
-      Key key,
-      ActiveVersion activeVersion) {
-    this(settings, directory, endpoint, bootId, key, List.of(), activeVersion);
-  }
 
   boolean isNode() {
     return Endpoints.isNode(endpoint);
   }
 
-  /** A client knows only the keys of its own gateways. */
-  Key getClientKey(int clientEndpoint) {
-    if (isNode()) {
-      return key.deriveClientKey(Endpoints.toPrincipal(clientEndpoint));
-    }
-    return clientEndpoint == endpoint ? key : extraKeys.get(clientEndpoint - endpoint - 1);
+  /** Returns the number of gateways with the next IDs that share this client's datagrams. */
+  int getExtraGatewayCount() {
+    return keys.getKeyrings().size() - 1;
   }
 
   /** Returns the size of a table that is indexed by the endpoints of peers. */
@@ -56,6 +37,7 @@ record Identity(
         .formatVersion(FORMAT_VERSION)
         .version((short) activeVersion.getVersion())
         .keyId((short) 0)
+        .keyIssue((short) 0)
         .clusterId(directory.getSiteId())
         .partition(settings.partition())
         .source(endpoint)
@@ -103,13 +85,14 @@ record Identity(
     int extraCount = envelope.extraGatewayCount();
     if (!isNode()) {
       boolean isOwnRange =
-          destination >= endpoint && destination + extraCount <= endpoint + extraKeys.size();
+          destination >= endpoint && destination + extraCount <= endpoint + getExtraGatewayCount();
       return Endpoints.isNode(source)
           && isOwnRange
-          && (extraCount == 0 || extraCount == extraKeys.size());
+          && (extraCount == 0 || extraCount == getExtraGatewayCount());
     }
     if (extraCount > 0
-        && (source <= Endpoints.FIRST_CLIENT || !Endpoints.isClient(source + extraCount))) {
+        && (source <= Endpoints.FIRST_CLIENT
+            || Endpoints.toPrincipal(source + extraCount) > Limits.MAX_GATEWAY_ID)) {
       return false;
     }
     int group = Endpoints.ofGroup(NodeId.ALL.get(endpoint).role());

@@ -24,6 +24,8 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
   private final DatagramSocket socket;
   private final DatagramVerifier verifier;
   private final AddressChallenges challenges;
+  private final GatewayRanges ranges;
+  private final KeyChecks keyChecks;
   private final Identity identity;
   private final SlotChannel slotChannel;
   private final Clock clock;
@@ -41,7 +43,10 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
       Identity identity,
       DatagramVerifier verifier,
       AddressChallenges challenges,
+      GatewayRanges ranges,
       SlotChannel slotChannel) {
+    this.ranges = ranges;
+    keyChecks = slotChannel.getKeyChecks();
     this.challenges = challenges;
     this.slotChannel = slotChannel;
     this.identity = identity;
@@ -95,22 +100,26 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
     Rejection rejection = verifier.authenticateDatagram(envelope, end);
     if (rejection == Rejection.FENCED) {
       exchangeSlotTable();
+    } else if (rejection == Rejection.UNKNOWN_KEY) {
+      keyChecks.onUnknownKey(envelope, sourceAddress);
     } else if (rejection == null) {
       rejection = identity.acceptVersion(envelope);
+    }
+    boolean isFromClient = Endpoints.isClient(envelope.source());
+    if (rejection == null) {
+      rejection =
+          isFromClient && verifier.isReplay(envelope)
+              ? Rejection.REPLAY
+              : keyChecks.checkPacket(envelope, sourceAddress);
     }
     if (rejection != null) {
       return rejection;
     }
-    return Endpoints.isClient(envelope.source())
-        ? acceptClientMessages(end)
-        : deliverPacket(envelope.limit(), end);
+    return isFromClient ? acceptClientMessages(end) : deliverPacket(envelope.limit(), end);
   }
 
   /** Delivers only what comes from an address that the client has proved. */
   private @Nullable Rejection acceptClientMessages(int end) {
-    if (verifier.isReplay(envelope)) {
-      return Rejection.REPLAY;
-    }
     int start = envelope.limit();
     ProvenAddresses addresses = verifier.getStreams(envelope.source()).getAddresses();
     if (challenges.isProof(buffer, start, end)) {
@@ -133,7 +142,9 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
     Rejection rejection = verifier.recordDatagram(envelope, clock.getMonotonicNs());
     if (rejection == null) {
       exchangeSlotTable();
-      verifier.getRanges().recordDatagram(envelope, sourceAddress);
+      if (Endpoints.isClient(envelope.source())) {
+        ranges.recordDatagram(envelope, sourceAddress);
+      }
       clientEndpoint = getFirstClientEndpoint();
       deliverMessages(buffer, start, end);
     }
@@ -167,6 +178,10 @@ final class Inbox implements DatagramSocket.Receiver, Sender {
           rejections.record(Rejection.FORBIDDEN_TYPE, sourceAddress);
           return;
         }
+      } else if (identity.isNode()
+          && envelope.extraGatewayCount() > 0
+          && !keyChecks.admitClient(clientEndpoint, envelope, sourceAddress)) {
+        rejections.record(Rejection.REVOKED_KEY, sourceAddress);
       } else if (type == MessageType.ADDRESS_CHALLENGE) {
         challenges.sendProof(envelope.source(), messages, frame.limit(), frame.bodyLength());
       } else if (type == MessageType.COMPRESSED && messages.equals(buffer)) {

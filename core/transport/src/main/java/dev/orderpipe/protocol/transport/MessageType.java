@@ -113,7 +113,7 @@ public enum MessageType {
     return switch (origin) {
       case ANY -> true;
       case CLIENT -> node == null;
-      case OPERATOR -> sender.getPrincipal() == Principals.OPERATOR;
+      case OPERATOR -> Principals.isOperator(sender.getPrincipal());
       case NODE -> node != null;
       case SEQUENCER, LOG_MEMBER -> node != null && node.role() == Role.SEQUENCER;
       case REPLICA -> node != null && node.role() != Role.SEQUENCER;

@@ -22,10 +22,10 @@ final class OutboundStream {
    * Completes the envelope encrypts, and writes the tag at {@code length}; returns the total
    * length.
    */
-  int sealDatagram(Buffer datagram, int length, PacketCipher cipher, int extraGatewayCount) {
+  int sealDatagram(Buffer datagram, int length, PeerCiphers ciphers, int extraGatewayCount) {
     identity.writeEnvelope(encoder.wrap(datagram, 0), destination, ++counter);
     encoder.extraGatewayCount((short) extraGatewayCount);
     decoder.wrap(datagram, 0, EnvelopeDecoder.BLOCK_LENGTH, EnvelopeDecoder.SCHEMA_VERSION);
-    return cipher.sealPacket(decoder, length);
+    return ciphers.sealPacket(encoder, decoder, length);
   }
 }

@@ -8,7 +8,6 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.SivCipher;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import java.net.InetSocketAddress;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +17,8 @@ final class Outboxes {
   private final DatagramSocket socket;
   private final Identity identity;
   private final PeerCiphers ciphers;
+  private final GatewayRanges ranges;
+  private final KeyChecks keyChecks;
   private final NodeDirectory directory;
   private final PacketSplitter splitter;
   private final AtomicLong sentDatagrams;
@@ -44,16 +45,19 @@ final class Outboxes {
       DatagramSocket socket,
       Identity identity,
       PeerCiphers ciphers,
-      NodeDirectory directory,
+      GatewayRanges ranges,
+      KeyChecks keyChecks,
       Metrics metrics) {
     this.socket = socket;
     this.identity = identity;
     this.ciphers = ciphers;
-    this.directory = directory;
+    this.ranges = ranges;
+    this.keyChecks = keyChecks;
+    directory = identity.directory();
     splitter = new PacketSplitter(identity.settings());
     streams = new OutboundStream[identity.getPeerCount()];
     rangeStreams = new OutboundStream[identity.getPeerCount()];
-    range = ciphers.getRanges().findOwnRange();
+    range = ranges.findOwnRange();
     selectedGatewayId = Endpoints.toPrincipal(identity.endpoint());
     clientAddress = socket.getLocalAddress();
     sentDatagrams = metrics.register("transport_sent_datagrams_total");
@@ -91,22 +95,19 @@ final class Outboxes {
   }
 
   Outbox getClientOutbox(int endpoint, InetSocketAddress address) {
-    return getClientOutbox(endpoint, address, ciphers.getRanges().findRange(endpoint, address));
+    return getClientOutbox(endpoint, address, ranges.findRange(endpoint, address));
   }
 
   /** Addresses the sender of an authentic client datagram, under that datagram's key. */
   Outbox getSenderOutbox(EnvelopeDecoder envelope, InetSocketAddress address) {
-    int source = envelope.source();
-    int extraCount = envelope.extraGatewayCount();
-    return getClientOutbox(
-        source, address, extraCount == 0 ? null : ciphers.getRanges().getRange(source, extraCount));
+    return getClientOutbox(envelope.source(), address, ranges.findRange(envelope));
   }
 
   private Outbox getClientOutbox(
       int endpoint, InetSocketAddress address, GatewayRanges.@Nullable Range newRange) {
     int destination = newRange == null ? endpoint : newRange.firstEndpoint();
     if (destination != clientEndpoint
-        || !Objects.equals(newRange, range)
+        || getExtraCount(newRange) != getExtraCount(range)
         || !address.equals(clientAddress)) {
       flushBuilder(Endpoints.FIRST_CLIENT);
       clientEndpoint = destination;
@@ -128,8 +129,10 @@ final class Outboxes {
 
   /** Sends in descending endpoint order, which puts replies and batches before reports. */
   void flush() {
-    GatewayRanges ranges = ciphers.getRanges();
-    for (int node = ranges.pollUninformedNode(); node >= 0; node = ranges.pollUninformedNode()) {
+
+    for (int node = keyChecks.pollUninformedNode();
+        node >= 0;
+        node = keyChecks.pollUninformedNode()) {
       getSelectingOutbox(node).appendSelector(0);
     }
     for (int endpoint = builders.length - 1; endpoint >= 0; endpoint--) {
@@ -203,9 +206,11 @@ final class Outboxes {
       stream = new OutboundStream(identity, endpoint);
       table[endpoint] = stream;
     }
-    return peerRange == null
-        ? stream.sealDatagram(datagram, length, ciphers.getCipher(endpoint), 0)
-        : stream.sealDatagram(datagram, length, peerRange.cipher(), peerRange.extraCount());
+    return stream.sealDatagram(datagram, length, ciphers, getExtraCount(peerRange));
+  }
+
+  private static int getExtraCount(GatewayRanges.@Nullable Range range) {
+    return range == null ? 0 : range.extraCount();
   }
 
   private void send(InetSocketAddress target, Buffer datagram, int length) {

@@ -8,6 +8,8 @@ public enum Rejection {
   UNKNOWN_VERSION("this build does not support its version"),
   MISDIRECTED("it is addressed to another cluster, partition or node"),
   AUTHENTICATION_FAILURE("its authentication tag is invalid; the sender's key is probably wrong"),
+  UNKNOWN_KEY("its key belongs to a generation that is retired, or not installed here"),
+  REVOKED_KEY("its key is revoked"),
   FENCED("its sender's slot was given to another machine"),
   REPLAY("it is a duplicate or a replay"),
   STALE_PROOF("it answers an address challenge of another node, boot or address"),

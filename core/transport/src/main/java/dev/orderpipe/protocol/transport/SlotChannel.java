@@ -1,13 +1,15 @@
 package dev.orderpipe.protocol.transport;
 
+import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Invariants;
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.PeerKeys;
+import dev.orderpipe.protocol.auth.Primitives;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.site.Site;
 import dev.orderpipe.protocol.site.SiteMap;
+import dev.orderpipe.protocol.slot.KeyMessage;
 import dev.orderpipe.protocol.slot.SiteMessage;
-import dev.orderpipe.protocol.slot.SlotCiphers;
 import dev.orderpipe.protocol.slot.SlotDatagram;
 import dev.orderpipe.protocol.slot.SlotMessage;
 import dev.orderpipe.protocol.slot.SlotMessage.ReplaceRequest;
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class SlotChannel {
   /** Consumes the authentic messages that concern a replacement in progress. */
   public interface MessageListener {
-    void onSlotMessage(SlotMessage message, InetSocketAddress source);
+    void onSlotMessage(SlotMessage message, int principal, InetSocketAddress source);
   }
 
   /** Consumes the authentic messages about sites. {@code principal} is that of the datagram. */
@@ -45,7 +47,10 @@ public final class SlotChannel {
   private static final long GATEWAY_REQUEST_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long SEARCH_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private final SlotCiphers ciphers = new SlotCiphers(this::getKey);
+  private final Environment environment;
+  private final Primitives primitives;
+  private final KeyExchange keyExchange;
+  private final KeyChecks keyChecks;
   private final Identity identity;
   private final NodeDirectory directory;
 
@@ -54,7 +59,7 @@ public final class SlotChannel {
 
   private BiConsumer<InetSocketAddress, byte[]> output;
   private Consumer<SlotTable> tableListener = this::adoptTable;
-  private MessageListener messageListener = (_, _) -> {};
+  private MessageListener messageListener = (_, _, _) -> {};
   private SiteListener siteListener = (_, _, _) -> {};
   private volatile SiteMap siteMap = SiteMap.INITIAL;
   private volatile List<SplitUpdate> splits = List.of();
@@ -63,11 +68,25 @@ public final class SlotChannel {
   private long nextSearchNs;
   private int nextSupervisorIndex;
 
-  SlotChannel(BiConsumer<InetSocketAddress, byte[]> output, Identity identity) {
+  SlotChannel(
+      Environment environment,
+      Primitives primitives,
+      BiConsumer<InetSocketAddress, byte[]> output,
+      Identity identity) {
+    this.environment = environment;
+    this.primitives = primitives;
     this.output = output;
     this.identity = identity;
     directory = identity.directory();
     nextExchangeNs = new long[identity.getPeerCount()];
+    keyExchange =
+        new KeyExchange(
+            environment,
+            primitives,
+            identity.settings().clusterId(),
+            identity.keys(),
+            new KeyLink());
+    keyChecks = new KeyChecks(identity, keyExchange, environment.getClock());
   }
 
   /** Returns a channel at table version 0 that receives its own messages, for warming up. */
@@ -79,10 +98,10 @@ public final class SlotChannel {
             new NodeDirectory(settings),
             identity.endpoint(),
             0,
-            identity.key(),
+            new PeerKeys(identity.keys().getKeyrings()),
             identity.activeVersion());
     scratch.directory().setTable(SlotTable.INITIAL);
-    SlotChannel loopback = new SlotChannel((_, _) -> {}, scratch);
+    SlotChannel loopback = new SlotChannel(environment, primitives, (_, _) -> {}, scratch);
     loopback.output = (target, data) -> loopback.acceptDatagram(target, data, 0, data.length);
     return loopback;
   }
@@ -168,11 +187,10 @@ public final class SlotChannel {
   public void searchTable(long nowNs) {
     if (nowNs >= nextSearchNs) {
       nextSearchNs = nowNs + SEARCH_INTERVAL_NS;
-      byte[] request =
-          encodeMessage(
-              getPrincipal(identity.endpoint()), new TableRequest(directory.getVersion()));
+      keyExchange.reloadKeys();
+      TableRequest request = new TableRequest(directory.getVersion());
       Stream.concat(NodeId.ALL.stream().map(this::getAddress), selectSupervisors().stream())
-          .forEach(target -> output.accept(target, request));
+          .forEach(target -> sendMessage(request, getPrincipal(identity.endpoint()), target));
     }
   }
 
@@ -182,17 +200,26 @@ public final class SlotChannel {
    * @param principal see {@link SlotDatagram}
    */
   public void sendMessage(SlotMessage message, int principal, InetSocketAddress target) {
-    output.accept(target, encodeMessage(principal, message));
+    keyExchange.sendMessage(identity.settings().partition(), principal, message, target);
   }
 
   /** Sends {@code message} from this node to one of {@code partition}. */
   public void sendToPartition(int partition, SplitMessage message, InetSocketAddress target) {
-    output.accept(target, encodeMessage(partition, SlotDatagram.NODES, message));
+    keyExchange.sendMessage(partition, SlotDatagram.NODES, message, target);
   }
 
-  /** Signs a table for {@code principal} without sending it, which caches that client's key. */
+  /** Seals a table for {@code principal} without sending it, which caches that client's key. */
   void prepareTableUpdate(int principal) {
-    encodeMessage(principal, new TableUpdate(getTable()));
+    keyExchange.encodeDatagram(
+        keyExchange.createDatagram(0, principal, new TableUpdate(getTable())));
+  }
+
+  KeyExchange getKeyExchange() {
+    return keyExchange;
+  }
+
+  KeyChecks getKeyChecks() {
+    return keyChecks;
   }
 
   /** Reacts to an authentic envelope whose table version differs from the local one. */
@@ -229,13 +256,7 @@ public final class SlotChannel {
   @Nullable Rejection acceptDatagram(
       InetSocketAddress source, byte[] data, int offset, int length) {
     TransportSettings settings = identity.settings();
-    SlotDatagram datagram =
-        SlotDatagram.decode(
-            getScopeId(SlotDatagram.isSiteMessage(data, offset, length)),
-            ciphers,
-            data,
-            offset,
-            length);
+    SlotDatagram datagram = keyExchange.acceptDatagram(source, data, offset, length);
     if (datagram == null) {
       return Rejection.AUTHENTICATION_FAILURE;
     } else if (datagram.partition() != settings.partition()) {
@@ -250,8 +271,14 @@ public final class SlotChannel {
         }
       }
       case TableUpdate(SlotTable table) -> offerTable(table);
+      case KeyMessage message -> {
+        if (message instanceof KeyMessage.Status status
+            && datagram.principal() == SlotDatagram.NODES) {
+          keyChecks.onStatus(status);
+        }
+      }
       case SiteMessage site -> siteListener.onSiteMessage(site, datagram.principal(), source);
-      default -> messageListener.onSlotMessage(datagram.message(), source);
+      default -> messageListener.onSlotMessage(datagram.message(), datagram.principal(), source);
     }
     return null;
   }
@@ -268,35 +295,43 @@ public final class SlotChannel {
 
   private static boolean isPermittedAtNode(SlotDatagram datagram) {
     return switch (datagram.message()) {
-      case TableRequest _, SiteMessage.MapRequest _, SplitMessage.SplitRequest _ -> true;
+      case TableRequest _, SiteMessage.MapRequest _, SplitMessage.SplitRequest _, KeyMessage _ ->
+          true;
       case ReplaceRequest _, SiteMessage.Command _, SplitMessage.SplitCommand _ ->
-          datagram.principal() == Principals.OPERATOR;
+          Principals.isOperator(datagram.principal());
       default -> datagram.principal() == SlotDatagram.NODES;
     };
   }
 
-  private byte[] encodeMessage(int principal, SlotMessage message) {
-    return encodeMessage(identity.settings().partition(), principal, message);
-  }
-
-  private byte[] encodeMessage(int partition, int principal, SlotMessage message) {
-    return new SlotDatagram(partition, principal, message)
-        .encode(getScopeId(message instanceof SiteMessage), ciphers);
-  }
-
-  private long getScopeId(boolean isSiteMessage) {
-    return isSiteMessage ? identity.settings().clusterId() : directory.getSiteId();
-  }
-
-  private Key getKey(int principal) {
-    return identity.isNode() ? SlotDatagram.deriveKey(identity.key(), principal) : identity.key();
-  }
-
   private static boolean isGateway(int endpoint) {
-    return !Endpoints.isNode(endpoint) && Endpoints.toPrincipal(endpoint) != Principals.OPERATOR;
+    return !Endpoints.isNode(endpoint) && !Principals.isOperator(Endpoints.toPrincipal(endpoint));
   }
 
   private static int getPrincipal(int endpoint) {
     return Endpoints.isNode(endpoint) ? SlotDatagram.NODES : Endpoints.toPrincipal(endpoint);
+  }
+
+  private final class KeyLink implements KeyExchange.Link {
+    @Override
+    public long getSiteId() {
+      return directory.getSiteId();
+    }
+
+    @Override
+    public void sendDatagram(InetSocketAddress target, byte[] data) {
+      output.accept(target, data);
+    }
+
+    @Override
+    public KeyMessage.Peers listPeers() {
+      Site other = siteMap.getOtherSite(getSiteId());
+      return new KeyMessage.Peers(
+          getSiteId(),
+          directory.getVersion(),
+          NodeId.ALL.stream().map(directory::getAddress).toList(),
+          identity.settings().supervisorAddresses(),
+          other.exists() ? other.id() : 0,
+          other.exists() ? other.nodeAddresses() : List.of());
+    }
   }
 }

@@ -6,8 +6,13 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Ranges;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.VersionRange;
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeySource;
+import dev.orderpipe.protocol.auth.Keyring;
+import dev.orderpipe.protocol.auth.PeerKeys;
+import dev.orderpipe.protocol.auth.Primitives;
+import dev.orderpipe.protocol.auth.Principals;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -31,15 +36,33 @@ public final class Transport {
   private final WakeUpFilter wakeUpFilter;
   private final Identity identity;
 
-  private Transport(Environment environment, DatagramSocket socket, Identity identity) {
+  /** A client calls any operator 0, and this is the difference from its key's principal. */
+  private final int principalOffset;
+
+  private Transport(
+      Environment environment, DatagramSocket socket, Identity identity, int principalOffset) {
+    this.principalOffset = principalOffset;
     this.socket = socket;
     this.identity = identity;
     NodeDirectory directory = identity.directory();
+    Primitives primitives = Primitives.create(environment);
     slotChannel =
-        new SlotChannel((target, data) -> socket.send(target, data, 0, data.length), identity);
-    ciphers = new PeerCiphers(environment, identity);
+        new SlotChannel(
+            environment,
+            primitives,
+            (target, data) -> socket.send(target, data, 0, data.length),
+            identity);
+    ciphers = new PeerCiphers(environment, primitives, identity);
+    GatewayRanges ranges = new GatewayRanges(identity);
     verifier = new DatagramVerifier(identity, ciphers, directory, new OverflowFilter(socket));
-    outboxes = new Outboxes(socket, identity, ciphers, directory, environment.getMetrics());
+    outboxes =
+        new Outboxes(
+            socket,
+            identity,
+            ciphers,
+            ranges,
+            slotChannel.getKeyChecks(),
+            environment.getMetrics());
     identity.activeVersion().setFlushAction(outboxes::flush);
     inbox =
         new Inbox(
@@ -48,6 +71,7 @@ public final class Transport {
             identity,
             verifier,
             new AddressChallenges(identity, outboxes),
+            ranges,
             slotChannel);
     wakeUpFilter = new WakeUpFilter(this, socket, directory, environment.getClock());
     bulkTransport = new BulkTransport(environment, socket.getLocalAddress(), identity, directory);
@@ -58,7 +82,7 @@ public final class Transport {
       DatagramSocket socket,
       TransportSettings settings,
       NodeId self,
-      Key nodeKey) {
+      KeySource nodeKey) {
     return forNode(environment, socket, settings, self, nodeKey, VersionRange.THIS_BUILD);
   }
 
@@ -67,7 +91,7 @@ public final class Transport {
       DatagramSocket socket,
       TransportSettings settings,
       NodeId self,
-      Key nodeKey,
+      KeySource nodeKey,
       VersionRange versions) {
     long bootId = environment.getRandom().nextLong();
     Identity identity =
@@ -76,18 +100,18 @@ public final class Transport {
             new NodeDirectory(settings),
             Endpoints.ofNode(self),
             bootId,
-            nodeKey,
+            new PeerKeys(List.of(nodeKey.openKeyring(Principals.NODES))),
             new ActiveVersion(versions));
-    return new Transport(environment, socket, identity);
+    return new Transport(environment, socket, identity, /* principalOffset= */ 0);
   }
 
-  /** {@code principal} is 0 for an operator, otherwise the gateway ID. */
+  /** {@code principal} is 0 for any operator, otherwise the gateway ID. */
   public static Transport forClient(
       Environment environment,
       DatagramSocket socket,
       TransportSettings settings,
       int principal,
-      Key clientKey) {
+      KeySource clientKey) {
     return forClients(environment, socket, settings, principal, List.of(clientKey));
   }
 
@@ -97,19 +121,23 @@ public final class Transport {
       DatagramSocket socket,
       TransportSettings settings,
       int principal,
-      List<Key> keys) {
+      List<? extends KeySource> keys) {
     Ranges.checkRange("the number of keys", keys.size(), 1, MAX_RANGE_SIZE);
+    List<Keyring> keyrings = new ArrayList<>();
+    for (KeySource key : keys) {
+      keyrings.add(key.openKeyring(principal + keyrings.size()));
+    }
     long bootId = environment.getRandom().nextLong();
     Identity identity =
         new Identity(
             settings,
             new NodeDirectory(settings),
-            Endpoints.ofClient(principal),
+            Endpoints.ofClient(keyrings.getFirst().getPrincipal()),
             bootId,
-            keys.getFirst(),
-            List.copyOf(keys.subList(1, keys.size())),
+            new PeerKeys(keyrings),
             new ActiveVersion(VersionRange.THIS_BUILD));
-    return new Transport(environment, socket, identity);
+    return new Transport(
+        environment, socket, identity, keyrings.getFirst().getPrincipal() - principal);
   }
 
   /**
@@ -118,13 +146,16 @@ public final class Transport {
    */
   public void deriveGatewayKeys(int gatewayCount) {
     for (int gatewayId = 1; gatewayId <= gatewayCount; gatewayId++) {
-      ciphers.getCipher(Endpoints.ofClient(gatewayId));
+      ciphers.prepareCipher(Endpoints.ofClient(gatewayId));
       slotChannel.prepareTableUpdate(gatewayId);
     }
   }
 
   /** Delivers the messages of a bounded number of datagrams, and returns that number. */
   public int poll(MessageHandler handler) {
+    if (identity.isNode()) {
+      slotChannel.getKeyExchange().refreshKeys();
+    }
     return inbox.poll(handler);
   }
 
@@ -145,12 +176,12 @@ public final class Transport {
 
   /** Sets the sender for the outboxes that are obtained from now on. Clients only. */
   public void selectGateway(int gatewayId) {
-    outboxes.selectGateway(gatewayId);
+    outboxes.selectGateway(gatewayId + principalOffset);
   }
 
   /** Returns the principal that the message being delivered is for. Clients only. */
   public int getRecipient() {
-    return inbox.getRecipient();
+    return inbox.getRecipient() - principalOffset;
   }
 
   /** Sends the messages of all outboxes. */
@@ -209,6 +240,31 @@ public final class Transport {
    */
   public long getLostCount(NodeId node) {
     return verifier.getStreams(Endpoints.ofNode(node)).getLostCount();
+  }
+
+  /** Returns the keyring of this node, or of this client's first principal. */
+  public Keyring getKeyring() {
+    return identity.keys().getKeyrings().getFirst();
+  }
+
+  /** Returns the issue of the key with which {@code principal} sends to this node. */
+  public int getKeyIssue(int principal) {
+    return identity.keys().selectIssue(principal);
+  }
+
+  /**
+   * Counts {@code principal} as using an old generation, unless its last packet had the active one.
+   */
+  public void recordKeyIfOutdated(int principal, long nowNs) {
+    if (identity.keys().selectGeneration(principal)
+        < identity.keys().selectGeneration(Principals.NODES)) {
+      getKeyring().recordOutdatedUse(principal, nowNs);
+    }
+  }
+
+  /** Returns whether a node has told this client that the key of {@code principal} is revoked. */
+  public boolean isKeyRevoked(int principal) {
+    return slotChannel.getKeyExchange().isRevoked(principal + principalOffset);
   }
 
   public ActiveVersion getActiveVersion() {

@@ -7,7 +7,7 @@ import dev.orderpipe.node.slot.ReplaceClient;
 import dev.orderpipe.node.status.NodeState;
 import dev.orderpipe.node.status.NodeSummary;
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.slot.ReplaceVerdict;
@@ -70,7 +70,7 @@ public final class ReplaceCommand implements Callable<Integer> {
 
   private Optional<ReplaceVerdict> requestMove(Cluster cluster, NodeConfig node, InetAddress host)
       throws IOException {
-    Key key = cluster.directory().getKeyFiles().readClientKey(Principals.OPERATOR);
+    KeySource key = cluster.directory().getKeyFiles().readClientKey(Principals.OPERATOR);
     try (SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE)) {
       ReplaceClient client = new ReplaceClient(environment, cluster.config(), key, node, host);
       long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);

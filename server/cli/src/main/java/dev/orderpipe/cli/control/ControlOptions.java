@@ -34,7 +34,9 @@ final class ControlOptions {
       names = "--operator",
       paramLabel = "NAME",
       defaultValue = "${sys:user.name}",
-      description = "Who; recorded in the log. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Who; recorded in the log. Selects keys/operator-NAME.key if that exists. Default:"
+              + " ${DEFAULT-VALUE}.")
   private String operator;
 
   ClusterDirectory getDirectory() {
@@ -62,7 +64,7 @@ final class ControlOptions {
   }
 
   GatewayClient connectOperator() throws IOException {
-    ClusterAccess access = ClusterAccess.readOperator(directory.getDirectory().path());
+    ClusterAccess access = ClusterAccess.readOperator(directory.getDirectory().path(), operator);
     return GatewayClient.connect(access, GatewaySettings.DEFAULT);
   }
 

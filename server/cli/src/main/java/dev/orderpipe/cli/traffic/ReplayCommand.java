@@ -106,6 +106,9 @@ public final class ReplayCommand implements Callable<Integer> {
       throw CommandException.forFencedNode(
           "the cluster lacks decisions that this replay has received. Reconcile before retrying");
     }
+    if (replay.isKeyRevoked() && !isEveryRowDecided) {
+      throw CommandException.forFailure("the key of one of the file's gateways is revoked");
+    }
     if (replay.isFenced() && !isEveryRowDecided) {
       throw CommandException.forFencedNode("another process holds one of the file's gateway IDs");
     }

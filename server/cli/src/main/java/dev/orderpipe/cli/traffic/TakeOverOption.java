@@ -20,6 +20,7 @@ final class TakeOverOption {
         switch (refusal.getKind()) {
           case GATEWAY_IN_USE -> "Use other gateway IDs, or pass --take-over to fence that process";
           case CONFIGURATION_MISMATCH -> "Copy cluster.toml from a server; nothing was sent";
+          case KEY_REVOKED -> "Nothing was sent";
           case NOT_A_TEST_CLUSTER ->
               "Generated load would change its balances, so nothing was sent";
         };

@@ -4,7 +4,7 @@ import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.OperatorTransports;
@@ -99,7 +99,8 @@ public final class SiteOperation implements Agent {
   private long nextRequestNs;
 
   /** Opens a socket per partition, which closes with {@code environment}. */
-  public SiteOperation(Environment environment, ClusterConfig config, Key operatorKey, Plan plan)
+  public SiteOperation(
+      Environment environment, ClusterConfig config, KeySource operatorKey, Plan plan)
       throws IOException {
     this.plan = plan;
     siteId = config.getSiteId();

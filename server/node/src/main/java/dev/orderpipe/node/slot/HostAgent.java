@@ -8,10 +8,13 @@ import dev.orderpipe.io.DiskSpaceMonitor;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Worker;
 import dev.orderpipe.node.memory.MemoryBudget;
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeySource;
+import dev.orderpipe.protocol.auth.PeerKeys;
+import dev.orderpipe.protocol.auth.Primitives;
+import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.protocol.slot.SlotCiphers;
+import dev.orderpipe.protocol.slot.KeyMessage;
 import dev.orderpipe.protocol.slot.SlotDatagram;
 import dev.orderpipe.protocol.slot.SlotMessage;
 import dev.orderpipe.protocol.slot.SlotMessage.HostRequest;
@@ -20,6 +23,7 @@ import dev.orderpipe.protocol.slot.SlotMessage.TableRequest;
 import dev.orderpipe.protocol.slot.SlotMessage.TableUpdate;
 import dev.orderpipe.protocol.slot.SlotTable;
 import dev.orderpipe.protocol.slot.SlotTableFile;
+import dev.orderpipe.protocol.transport.KeyExchange;
 import dev.orderpipe.tuning.HostMemory;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -57,9 +61,9 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
 
   private final InetAddress host;
   private final HostMemory memory;
-  private final Key nodeKey;
+
   private final Clock clock;
-  private final SlotCiphers ciphers = new SlotCiphers(this::getKey);
+  private final KeyExchange keys;
   private final DatagramSocket socket;
   private final DiskSpaceMonitor diskSpace;
   private final Disk disk;
@@ -77,14 +81,20 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
       ClusterConfig config,
       InetAddress host,
       HostMemory memory,
-      Key nodeKey,
+      KeySource nodeKey,
       Environment environment,
       Disk disk)
       throws IOException {
     this.config = config;
     this.host = host;
     this.memory = memory;
-    this.nodeKey = nodeKey;
+    keys =
+        new KeyExchange(
+            environment,
+            Primitives.createPortable(),
+            config.clusterId(),
+            new PeerKeys(List.of(nodeKey.openKeyring(Principals.NODES))),
+            new KeyLink());
     clock = environment.getClock();
     nodes = config.getNodesOn(host);
     this.disk = disk;
@@ -183,16 +193,13 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
 
   @Override
   public void onDatagram(InetSocketAddress source, byte[] data, int offset, int length) {
-    SlotDatagram request = SlotDatagram.decode(config.getSiteId(), ciphers, data, offset, length);
+    SlotDatagram request = keys.acceptDatagram(source, data, offset, length);
     if (request == null || request.partition() >= config.getPartitionCount()) {
       return;
     }
     SlotMessage answer = handleRequest(request);
     if (answer != null) {
-      byte[] response =
-          new SlotDatagram(request.partition(), request.principal(), answer)
-              .encode(config.getSiteId(), ciphers);
-      socket.send(source, response, 0, response.length);
+      keys.sendDatagram(request.createAnswer(answer), source);
     }
   }
 
@@ -245,7 +252,20 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
     return new HostResponse(request.nonce(), otherNodeCount, reserved, saturated);
   }
 
-  private Key getKey(int principal) {
-    return SlotDatagram.deriveKey(nodeKey, principal);
+  private final class KeyLink implements KeyExchange.Link {
+    @Override
+    public long getSiteId() {
+      return config.getSiteId();
+    }
+
+    @Override
+    public void sendDatagram(InetSocketAddress target, byte[] data) {
+      socket.send(target, data, 0, data.length);
+    }
+
+    @Override
+    public KeyMessage.Peers listPeers() {
+      return KeyMessage.Peers.createEmpty(getSiteId());
+    }
   }
 }

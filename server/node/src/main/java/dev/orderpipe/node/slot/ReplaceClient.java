@@ -4,7 +4,7 @@ import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
@@ -41,7 +41,7 @@ public final class ReplaceClient implements Agent {
   public ReplaceClient(
       Environment environment,
       ClusterConfig config,
-      Key operatorKey,
+      KeySource operatorKey,
       NodeConfig node,
       InetAddress host)
       throws IOException {
@@ -51,7 +51,7 @@ public final class ReplaceClient implements Agent {
     transport =
         OperatorTransports.openTransport(environment, config, node.partition(), operatorKey);
     channel = transport.getSlotChannel();
-    channel.setMessageListener((message, _) -> onMessage(message));
+    channel.setMessageListener((message, _, _) -> onMessage(message));
   }
 
   /** Returns the most informative recent verdict, or nothing if no leader has answered. */

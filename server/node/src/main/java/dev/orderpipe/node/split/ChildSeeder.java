@@ -9,7 +9,7 @@ import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.partition.SplitPlan;
 import dev.orderpipe.protocol.slot.SlotTable;
@@ -44,7 +44,7 @@ public final class ChildSeeder {
   private int attemptCount;
 
   /** Opens two sockets, which close with {@code environment}. */
-  public ChildSeeder(Environment environment, SplitLayout layout, int slot, Key nodeKey)
+  public ChildSeeder(Environment environment, SplitLayout layout, int slot, KeySource nodeKey)
       throws IOException {
     this.slot = slot;
     clock = environment.getClock();
@@ -135,7 +135,7 @@ public final class ChildSeeder {
 
   /** Bulk exchanges keep no state per sender, so the transport may claim any node's identity. */
   private static Transport openTransport(
-      Environment environment, ClusterConfig config, int partition, Key nodeKey)
+      Environment environment, ClusterConfig config, int partition, KeySource nodeKey)
       throws IOException {
     return Transport.forNode(
         environment,

@@ -5,7 +5,7 @@ import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.OperatorTransports;
@@ -50,7 +50,7 @@ public final class SplitClient implements Agent {
 
   private final Map<Target, Transport> transports = new LinkedHashMap<>();
   private final Environment environment;
-  private final Key operatorKey;
+  private final KeySource operatorKey;
   private final Driver driver;
 
   // The current exchange.
@@ -63,7 +63,7 @@ public final class SplitClient implements Agent {
   private int requestCount;
 
   /** Opens a socket per addressed partition, which closes with {@code environment}. */
-  public SplitClient(Environment environment, Key operatorKey, Driver driver) {
+  public SplitClient(Environment environment, KeySource operatorKey, Driver driver) {
     this.environment = environment;
     this.operatorKey = operatorKey;
     this.driver = driver;

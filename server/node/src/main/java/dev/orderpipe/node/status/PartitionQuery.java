@@ -8,6 +8,7 @@ import dev.orderpipe.node.status.codec.StatusResponseDecoder;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.slot.SlotTable;
@@ -96,6 +97,10 @@ final class PartitionQuery implements MessageHandler {
   ClusterConfig applySlotTable(ClusterConfig config) {
     return config.withSlotTable(
         nodes.getFirst().partition(), transport.getSlotChannel().getTable());
+  }
+
+  boolean isKeyRevoked() {
+    return transport.isKeyRevoked(Principals.OPERATOR);
   }
 
   boolean isComplete() {

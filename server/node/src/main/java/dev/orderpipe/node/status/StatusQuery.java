@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.config.OperatorTransports;
@@ -36,7 +36,7 @@ public final class StatusQuery implements Agent {
   public StatusQuery(
       Environment environment,
       ClusterConfig config,
-      Key operatorKey,
+      KeySource operatorKey,
       List<NodeConfig> nodes,
       ReportContent content)
       throws IOException {
@@ -77,6 +77,10 @@ public final class StatusQuery implements Agent {
   @Override
   public long getNextDeadlineNs() {
     return finished ? Long.MAX_VALUE : nextAttemptNs;
+  }
+
+  public boolean isKeyRevoked() {
+    return partitions.stream().anyMatch(PartitionQuery::isKeyRevoked);
   }
 
   public boolean isFinished() {

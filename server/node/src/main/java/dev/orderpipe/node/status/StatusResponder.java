@@ -12,7 +12,6 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.transport.ActiveVersion;
 import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
@@ -109,7 +108,7 @@ public final class StatusResponder implements MessageHandler {
         .metricCount(values.size())
         .delayCount(cycles.size());
     StatusCodec.encodeStatus(service.getStatus(), response);
-    Outbox outbox = transport.getClientOutbox(Principals.OPERATOR, operator.getAddress());
+    Outbox outbox = transport.getClientOutbox(operator.getPrincipal(), operator.getAddress());
     outbox.append(MessageType.STATUS_RESPONSE, body, 0, response.encodedLength());
     values.forEach(
         (name, value) -> {

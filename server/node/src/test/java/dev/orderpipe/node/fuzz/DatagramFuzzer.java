@@ -86,7 +86,11 @@ public final class DatagramFuzzer {
     int principal = input.readChoice(OTHER_GATEWAY);
     ByteBuffer header = ByteBuffer.wrap(body.byteArray()).order(ByteOrder.LITTLE_ENDIAN);
     header.put(SlotDatagram.FORMAT).putLong(FuzzedCluster.CLUSTER_ID).putShort((short) 0);
-    header.putShort((short) principal).put((byte) input.readChoice(8));
+    int type = input.readChoice(16); // The second half are the messages about keys.
+    header
+        .putShort((short) principal)
+        .putShort((short) 0)
+        .put((byte) (type < 8 ? type : 92 + type));
     int length = header.position() + readBytes(header.position());
     new SivCipher(Primitives.createPortable(), cluster.deriveClientKey(principal), "slot datagram")
         .sealMessage(body.byteArray(), 0, header.position(), length);

@@ -6,6 +6,9 @@ import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.PeerKeys;
+import dev.orderpipe.protocol.auth.Primitives;
+import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.Placement;
 import dev.orderpipe.protocol.slot.SlotCiphers;
@@ -34,7 +37,9 @@ class HostAgentTest {
 
   private final Simulation simulation = new Simulation(1);
   private final Key key = Key.generate(simulation.createRandom());
-  private final SlotCiphers ciphers = new SlotCiphers(_ -> key);
+  private final SlotCiphers ciphers =
+      new SlotCiphers(
+          Primitives.createPortable(), new PeerKeys(List.of(key.openKeyring(Principals.NODES))));
   private final SimulatedDisk disk = simulation.createDisk();
   private final HostAgent agent;
   private final DatagramSocket leader;
@@ -95,14 +100,17 @@ class HostAgentTest {
   private SlotMessage requestRiskSlot(long openOrderCapacity) throws IOException {
     HostRequest request = new HostRequest(NONCE, NodeId.of(Role.RISK, 0), 8, openOrderCapacity);
     byte[] bytes =
-        new SlotDatagram(0, SlotDatagram.NODES, request).encode(CONFIG.clusterId(), ciphers);
+        new SlotDatagram(0, SlotDatagram.NODES, 0, 0, request)
+            .encode(CONFIG.clusterId(), CONFIG.getSiteId(), ciphers);
     leader.send(CONFIG.refill().getSupervisorAddress(SPARE), bytes, 0, bytes.length);
     leader.flush();
     simulation.runFor(Duration.ofMillis(100));
     List<SlotDatagram> responses = new ArrayList<>();
     leader.receive(
         (_, data, offset, length) ->
-            responses.add(SlotDatagram.decode(CONFIG.clusterId(), ciphers, data, offset, length)),
+            responses.add(
+                SlotDatagram.decode(
+                    CONFIG.clusterId(), CONFIG.getSiteId(), ciphers, data, offset, length)),
         1);
     return responses.getFirst().message();
   }

@@ -9,7 +9,7 @@ import dev.orderpipe.node.split.ChildSeeder;
 import dev.orderpipe.node.split.SplitLayout;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
@@ -89,7 +89,7 @@ public final class ChildStarter {
     if (isSeeded()) {
       return;
     }
-    Key key = cluster.directory().getKeyFiles().readNodeKey();
+    KeySource key = cluster.directory().getKeyFiles().readNodeKey();
     String lastFailure = "";
     try (SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE)) {
       checkPending(layout);

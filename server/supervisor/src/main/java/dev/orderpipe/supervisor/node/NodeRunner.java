@@ -13,7 +13,7 @@ import dev.orderpipe.node.slot.FencedException;
 import dev.orderpipe.node.status.SummaryMetrics;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.UnsupportedVersionException;
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.transport.ZstdLibrary;
@@ -68,7 +68,7 @@ public final class NodeRunner {
               + node.formatAddress());
     }
     MemoryBudget budget = cluster.createCheckedBudget(memory, node.address().getAddress());
-    Key key = cluster.directory().getKeyFiles().readNodeKey();
+    KeySource key = cluster.directory().getKeyFiles().readNodeKey();
 
     try (Closeable _ = acquirePidFile(mode)) {
       Ports.checkBindable(node.name(), node.address());
@@ -114,7 +114,7 @@ public final class NodeRunner {
   }
 
   /** The seed of a child may have brought its parent's slot table. */
-  private NodeIdentity createIdentity(Key key) {
+  private NodeIdentity createIdentity(KeySource key) {
     ClusterConfig config = cluster.config();
     if (config.isPendingChild(node.partition())) {
       config = cluster.directory().applyStoredSlotTables(config);

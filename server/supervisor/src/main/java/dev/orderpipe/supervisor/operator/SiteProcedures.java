@@ -4,7 +4,7 @@ import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.io.system.scheduling.PollingSettings;
 import dev.orderpipe.node.site.SiteOperation;
 import dev.orderpipe.node.site.SiteOperation.Plan;
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.site.SiteMap;
@@ -152,7 +152,7 @@ public record SiteProcedures(Cluster cluster, Duration timeout) {
 
   private List<Status> runPlanOnce(ClusterConfig config, Plan plan, String failure)
       throws IOException {
-    Key key = cluster.directory().getKeyFiles().readClientKey(Principals.OPERATOR);
+    KeySource key = cluster.directory().getKeyFiles().readClientKey(Principals.OPERATOR);
     try (SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE)) {
       SiteOperation operation = new SiteOperation(environment, config, key, plan);
       long deadlineNs = System.nanoTime() + timeout.toNanos();

@@ -2,7 +2,7 @@ package dev.orderpipe.supervisor.process;
 
 import dev.orderpipe.io.system.linux.ProcessGroups;
 import dev.orderpipe.node.status.NodeState;
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeyBundle;
 import dev.orderpipe.protocol.auth.KeyFiles;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.NodeConfig;
@@ -111,8 +111,9 @@ public final class BackgroundStarter {
 
   private void checkPreconditions() throws IOException {
     KeyFiles keys = cluster.directory().getKeyFiles();
-    Key operatorKey = keys.readNodeKey().deriveClientKey(Principals.OPERATOR);
-    if (!operatorKey.equals(keys.readClientKey(Principals.OPERATOR))) {
+    KeyBundle nodeKeys = keys.readNodeKey().getKeys();
+    keys.updateClientFiles(nodeKeys); // An operator may have copied only node.key after a rotation.
+    if (!nodeKeys.derives(keys.readClientKey(Principals.OPERATOR).getKeys())) {
       throw CommandException.forFailure(
           "key files %s and %s belong to different clusters"
               .formatted(keys.getNodeKeyFile(), keys.getClientKeyFile(Principals.OPERATOR)));

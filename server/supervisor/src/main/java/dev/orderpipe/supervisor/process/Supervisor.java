@@ -4,7 +4,7 @@ import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.io.system.scheduling.PollingSettings;
 import dev.orderpipe.node.slot.HostAgent;
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.LaunchMode;
 import dev.orderpipe.supervisor.PidFile;
@@ -50,7 +50,7 @@ public final class Supervisor {
     cluster.directory().getKeyFiles().addMissingFeedKey();
     cluster.syncConfiguration();
     PublicFiles.revokeAccess(cluster.directory());
-    Key key = cluster.directory().getKeyFiles().readNodeKey();
+    KeySource key = cluster.directory().getKeyFiles().readNodeKey();
     try (Closeable _ = lock.get();
         FileDisk disk = new FileDisk(cluster.directory().getDataRoot().resolve(getName()));
         SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE)) {

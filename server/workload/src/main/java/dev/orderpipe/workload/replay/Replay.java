@@ -87,6 +87,11 @@ public final class Replay implements AutoCloseable {
     return hasGateway(Gateway::isFenced);
   }
 
+  /** See {@link Gateway#isKeyRevoked}. Call it after the execution. */
+  public boolean isKeyRevoked() {
+    return hasGateway(Gateway::isKeyRevoked);
+  }
+
   /** See {@link Gateway#hasLostDecisions}. Call it after the execution. */
   public boolean hasLostDecisions() {
     return hasGateway(Gateway::hasLostDecisions);

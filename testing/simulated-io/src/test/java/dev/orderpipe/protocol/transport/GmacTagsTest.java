@@ -26,7 +26,9 @@ class GmacTagsTest {
   @Test
   void repeatedNoncePermitsNoForgery() throws IOException {
     try (SystemEnvironment environment = new SystemEnvironment()) {
-      GmacAuthenticator authenticator = new GmacAuthenticator(environment, TestEndpoint.NODE_KEY);
+      GmacAuthenticator authenticator =
+          new GmacAuthenticator(
+              environment.createNativeGmac(), environment.createSha256(), TestEndpoint.NODE_KEY);
       assumeTrue(authenticator.canSign());
       byte[] key = TestEndpoint.NODE_KEY.toBytes();
       byte[] nonce = new byte[Gmac.NONCE_BYTES];
@@ -50,7 +52,10 @@ class GmacTagsTest {
   @ValueSource(booleans = {false, true})
   void acceptsOnlyUnmodifiedDatagramFromOpenSsl(boolean verifiesWithJdk) throws IOException {
     try (SystemEnvironment environment = new SystemEnvironment()) {
-      assumeTrue(new GmacAuthenticator(environment, TestEndpoint.NODE_KEY).canSign());
+      assumeTrue(
+          new GmacAuthenticator(
+                  environment.createNativeGmac(), environment.createSha256(), TestEndpoint.NODE_KEY)
+              .canSign());
       TestEndpoint sender = new TestEndpoint(environment, NodeId.of(Role.ORDER, 0));
       TestEndpoint receiver =
           verifiesWithJdk

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.auth.PeerKeys;
+import dev.orderpipe.protocol.auth.Primitives;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.slot.SlotCiphers;
 import dev.orderpipe.protocol.slot.SlotDatagram;
@@ -119,7 +121,7 @@ class SlotChannelTest {
   @Test
   void onlyAnOperatorMayRequestAReplacement() {
     List<SlotMessage> messages = new ArrayList<>();
-    channel.setMessageListener((message, _) -> messages.add(message));
+    channel.setMessageListener((message, _, _) -> messages.add(message));
     SlotMessage request = new ReplaceRequest(1, 2, ORDER, InetAddress.getLoopbackAddress());
     risk.receive(encodeMessage(1, request));
     assertThat(messages).isEmpty();
@@ -141,9 +143,12 @@ class SlotChannelTest {
   }
 
   private static byte[] encodeMessage(int principal, SlotMessage message) {
-    return new SlotDatagram(0, principal, message)
+    return new SlotDatagram(0, principal, 0, 0, message)
         .encode(
             SETTINGS.clusterId(),
-            new SlotCiphers(_ -> SlotDatagram.deriveKey(NODE_KEY, principal)));
+            SETTINGS.siteId(),
+            new SlotCiphers(
+                Primitives.createPortable(),
+                new PeerKeys(List.of(NODE_KEY.openKeyring(Principals.NODES)))));
   }
 }

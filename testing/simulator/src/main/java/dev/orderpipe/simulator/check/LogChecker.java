@@ -29,6 +29,7 @@ public final class LogChecker {
   private final BatchReader reader = new BatchReader();
   private final Set<Long> ledViews = new HashSet<>();
   private final int[] generations = new int[NodeId.COUNT];
+  private final KeyChecker keys = new KeyChecker();
   private final RequestChecker requests;
   private final SplitHistory history;
   private final Map<Long, List<Runnable>> commitActionsByIndex = new HashMap<>();
@@ -98,6 +99,10 @@ public final class LogChecker {
     return ledViews.size();
   }
 
+  public KeyChecker getKeyChecker() {
+    return keys;
+  }
+
   public int getReplacementCount() {
     return replacementCount;
   }
@@ -139,6 +144,7 @@ public final class LogChecker {
             "the log has sequence " + batch.getSequence() + " instead of " + lastSequence);
       }
       requests.addRecord(batch);
+      keys.addRecord(batch);
       if (batch.getSessionId() == Sessions.SEQUENCER
           && batch.getType() == SlotReplacedDecoder.TEMPLATE_ID) {
         int nodeIndexOffset = batch.getBodyOffset() + SlotReplacedDecoder.nodeIndexEncodingOffset();

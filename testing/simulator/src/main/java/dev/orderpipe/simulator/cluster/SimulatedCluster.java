@@ -51,6 +51,7 @@ public final class SimulatedCluster {
   private final Simulation simulation;
   private final List<ControlLog> controls = new ArrayList<>();
   private final Key nodeKey;
+  private final SimulatedKeys keys;
   private final List<PartitionCheckers> checkers;
   private final Prober prober;
   private final SimulatedProcess loadProcess;
@@ -68,13 +69,20 @@ public final class SimulatedCluster {
     LOG.info("{}\n{}\n{}", spec.settingsByPartition(), gatewaySettings, plan);
     config = spec.config();
     nodeKey = Key.generate(simulation.createRandom());
+    keys = new SimulatedKeys(nodeKey);
     checkers =
         new ArrayList<>(
             Stream.generate(PartitionCheckers::new).limit(config.getPartitionCount()).toList());
     checkers.forEach(partition -> controls.add(partition.getRequestChecker().getControlLog()));
     this.spec = spec;
     for (Host host : config.getHosts()) {
-      hosts.add(new SimulatedHost(simulation, config, host.address(), nodeKey, this::createNode));
+      hosts.add(
+          new SimulatedHost(
+              simulation,
+              config,
+              host.address(),
+              keys.getNodeKey(host.address()),
+              this::createNode));
     }
     prober =
         new Prober(
@@ -141,6 +149,11 @@ public final class SimulatedCluster {
     return config;
   }
 
+  public SimulatedKeys getKeys() {
+    return keys;
+  }
+
+  /** Returns the first generation. */
   public Key getNodeKey() {
     return nodeKey;
   }
@@ -223,7 +236,7 @@ public final class SimulatedCluster {
   }
 
   public ClusterAccess createAccess(int principal) {
-    return new ClusterAccess(config, principal, nodeKey.deriveClientKey(principal));
+    return new ClusterAccess(config, principal, keys.getClientKey(principal));
   }
 
   public void restartGateway(int gatewayId) {
@@ -248,7 +261,9 @@ public final class SimulatedCluster {
   }
 
   private SimulatedNode createNode(ClusterConfig hostConfig, NodeConfig node, SimulatedCore core) {
-    NodeIdentity identity = new NodeIdentity(hostConfig, node, nodeKey, /* pid= */ 1);
+    NodeIdentity identity =
+        new NodeIdentity(
+            hostConfig, node, keys.getNodeKey(node.address().getAddress()), /* pid= */ 1);
     int partition = node.partition();
     try {
       SimulatedNode created =

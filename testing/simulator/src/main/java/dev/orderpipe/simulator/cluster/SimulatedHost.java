@@ -2,7 +2,7 @@ package dev.orderpipe.simulator.cluster;
 
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.node.slot.HostAgent;
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.simulatedio.SimulatedCore;
@@ -31,7 +31,7 @@ public final class SimulatedHost {
   private final Simulation simulation;
   private final ClusterConfig config;
   private final InetAddress address;
-  private final Key nodeKey;
+  private final KeySource nodeKey;
   private final NodeFactory factory;
   private final SimulatedDisk disk;
   private SimulatedProcess supervisor;
@@ -41,7 +41,7 @@ public final class SimulatedHost {
       Simulation simulation,
       ClusterConfig config,
       InetAddress address,
-      Key nodeKey,
+      KeySource nodeKey,
       NodeFactory factory) {
     this.simulation = simulation;
     this.config = config;

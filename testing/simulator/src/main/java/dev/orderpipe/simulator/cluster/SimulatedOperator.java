@@ -62,7 +62,7 @@ public final class SimulatedOperator {
           new StatusQuery(
               process,
               cluster.getConfig(),
-              cluster.getNodeKey().deriveClientKey(Principals.OPERATOR),
+              cluster.getKeys().getClientKey(Principals.OPERATOR),
               List.of(sequencer.getConfig()),
               new ReportContent(
                   /* includeMetrics= */ false, Duration.ZERO, RestartStep.HAND_OVER)));

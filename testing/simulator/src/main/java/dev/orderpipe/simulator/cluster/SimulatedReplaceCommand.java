@@ -1,7 +1,7 @@
 package dev.orderpipe.simulator.cluster;
 
 import dev.orderpipe.node.slot.ReplaceClient;
-import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import java.io.IOException;
@@ -14,7 +14,7 @@ public record SimulatedReplaceCommand(SimulatedProcess process, ReplaceClient cl
   public static SimulatedReplaceCommand start(
       SimulatedCluster cluster, SimulatedNode node, SimulatedHost host) {
     SimulatedProcess process = cluster.getSimulation().createProcess("replace");
-    Key key = cluster.createAccess(Principals.OPERATOR).key();
+    KeySource key = cluster.createAccess(Principals.OPERATOR).key();
     try {
       ReplaceClient client =
           new ReplaceClient(process, cluster.getConfig(), key, node.getConfig(), host.getAddress());

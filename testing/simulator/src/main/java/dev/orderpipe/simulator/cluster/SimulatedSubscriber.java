@@ -125,7 +125,7 @@ public final class SimulatedSubscriber implements Agent, Worker.Job {
             process,
             new TransportSettings(
                 config.clusterId(), partition, readerAddresses, config.datagramBytes()),
-            cluster.createAccess(Principals.OPERATOR).key().deriveFeedKey());
+            cluster.getKeys().getClientKey(Principals.FEED));
     return new FeedReader(client, lastSequence + 1, process.getRandom().nextInt(NodeId.GROUP_SIZE));
   }
 

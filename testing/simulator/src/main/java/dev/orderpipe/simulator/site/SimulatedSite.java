@@ -12,6 +12,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.PartitionConfig;
 import dev.orderpipe.protocol.config.Placement;
@@ -25,6 +26,7 @@ import dev.orderpipe.sequencer.RestorePointServer;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -39,7 +41,16 @@ public record SimulatedSite(ClusterConfig config, List<SiteNode> nodes) {
   private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(60);
 
   /** What all sites of one cluster share. */
-  public record Template(Simulation simulation, Key nodeKey, NodeSettings settings) {
+  public record Template(
+      Simulation simulation,
+      Key nodeKey,
+      NodeSettings settings,
+      Function<InetAddress, KeySource> keyFiles) {
+    /** Describes a cluster whose keys never change. */
+    public Template(Simulation simulation, Key nodeKey, NodeSettings settings) {
+      this(simulation, nodeKey, settings, _ -> nodeKey);
+    }
+
     private SimulatedSite createSite(
         String name, ClusterConfig config, Function<NodeId, NodeHooks> hooks) {
       return createPartition(name, config, 0, hooks);
@@ -57,7 +68,11 @@ public record SimulatedSite(ClusterConfig config, List<SiteNode> nodes) {
                       new SiteNode(
                           simulation,
                           name,
-                          new NodeIdentity(config, node, nodeKey, /* pid= */ 1),
+                          new NodeIdentity(
+                              config,
+                              node,
+                              keyFiles.apply(node.address().getAddress()),
+                              /* pid= */ 1),
                           settings,
                           hooks.apply(node.id())))
               .toList());

@@ -13,6 +13,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.TradingDays;
+import dev.orderpipe.protocol.partition.SplitPlan;
 import dev.orderpipe.sequencer.stream.Emitter;
 import java.util.EnumSet;
 import java.util.List;
@@ -69,6 +70,10 @@ record StatusReporter(
         && heartbeat.isAvailable()
         && !isNearCurrentDay(clock.getAgreedMicros())) {
       warnings.add("the clocks show another date than the trading day");
+    }
+    SplitPlan pending = committed.getSplits().getPendingPlan();
+    if (pending.exists()) {
+      warnings.add("its split waits for the nodes of partition " + pending.child());
     }
     return warnings.toString();
   }

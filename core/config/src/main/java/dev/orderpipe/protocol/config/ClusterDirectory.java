@@ -89,6 +89,13 @@ public record ClusterDirectory(Path path) {
     return extended.toString();
   }
 
+  /** Returns {@code known} unless a split has since added a partition to the configuration file. */
+  public ClusterConfig readConfigIfSplit(ClusterConfig known) throws IOException {
+    return countPartitions(Files.readString(getConfigFile())) > known.getPartitionCount()
+        ? readConfig()
+        : known;
+  }
+
   /** Replaces the configuration file atomically, and keeps its permissions. */
   public void replaceConfigText(String text) throws IOException {
     Path temporary = path.resolve("cluster.toml.tmp");

@@ -87,6 +87,10 @@ public final class SplitClient implements Agent {
             : SplitPlan.NONE);
   }
 
+  public boolean isAnswering(ClusterConfig config) throws IOException {
+    return queryAttempt(config, SplitPlan.NONE).isPresent();
+  }
+
   /** Returns {@code UNKNOWN} also if no sequencer of the plan's parent answers. */
   public AttemptState queryState(ClusterConfig config, SplitPlan plan) throws IOException {
     ClusterConfig withParent = addSplits(config, plan.parent());

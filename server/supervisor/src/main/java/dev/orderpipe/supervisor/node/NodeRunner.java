@@ -50,9 +50,13 @@ public final class NodeRunner {
   private final NodeConfig node;
   private final TuningProfile profile;
 
+  /** Has the newest splits. Only the worker of the {@link BudgetMonitor} uses it. */
+  private ClusterConfig budgetConfig;
+
   public NodeRunner(Cluster cluster, NodeConfig node) {
     this.cluster = cluster;
     this.node = node;
+    budgetConfig = cluster.config();
     profile = HostInspector.THIS_HOST.selectProfile(cluster.config(), node);
   }
 
@@ -174,14 +178,14 @@ public final class NodeRunner {
     return canBudgetFall() ? monitor.monitorNode(agent, opened::getStatus) : agent;
   }
 
-  /** A machine that has a node of every group can take no slot. */
+  /** A machine can get further nodes by a replacement or a split. */
   private boolean canBudgetFall() {
-    return (node.id().role() == Role.ORDER || node.id().role() == Role.RISK)
-        && countLocalNodes() < cluster.config().getPartitionCount() * Role.ALL.size();
+    return node.id().role() == Role.ORDER || node.id().role() == Role.RISK;
   }
 
-  private MemoryBudget readBudget() {
-    ClusterConfig current = cluster.directory().applyStoredSlotTables(cluster.config());
+  private MemoryBudget readBudget() throws IOException {
+    budgetConfig = cluster.directory().readConfigIfSplit(budgetConfig);
+    ClusterConfig current = cluster.directory().applyStoredSlotTables(budgetConfig);
     return new MemoryBudget(memory, current, node.address().getAddress(), Set.of());
   }
 

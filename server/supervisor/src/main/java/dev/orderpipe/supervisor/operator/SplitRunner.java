@@ -25,6 +25,7 @@ import dev.orderpipe.supervisor.process.JavaCommands;
 import dev.orderpipe.supervisor.split.SplitConnection;
 import dev.orderpipe.supervisor.split.SplitFiles;
 import dev.orderpipe.supervisor.support.CommandException;
+import dev.orderpipe.supervisor.support.Polling;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Duration;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class SplitRunner implements SplitProcedure.Listener, AutoCloseable {
   private static final String SWEEP_METRIC = "risk_split_sweep_active";
   private static final int QUERIES_PER_STATUS = 50;
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
   private final Cluster cluster;
   private final SplitFiles files;
@@ -48,7 +50,7 @@ public final class SplitRunner implements SplitProcedure.Listener, AutoCloseable
   private final ChildPlacement placement;
   private final int parent;
   private final Consumer<String> report;
-  private final SplitProcedure procedure;
+
   private SplitPlan startedPlan = SplitPlan.NONE;
   private boolean isCancelling;
 
@@ -60,19 +62,27 @@ public final class SplitRunner implements SplitProcedure.Listener, AutoCloseable
     this.report = report;
     files = new SplitFiles(cluster.directory());
     connection = new SplitConnection(cluster.directory());
+  }
+
+  private SplitProcedure createProcedure() throws IOException {
+    if (!Polling.waitUntil(
+        CONNECT_TIMEOUT, () -> connection.getClient().isAnswering(cluster.config()))) {
+      throw CommandException.forFailure(
+          "no sequencer of partition 0 answers; see 'orderpipe status'");
+    }
     ClusterConfig config = connection.updateLayout(cluster.config()).config();
     if (parent < 0 || parent >= config.getPartitionCount()) {
-      connection.close();
       throw CommandException.forBadInput(
           "--partition must be from 0 to %d, but is %d"
               .formatted(config.getPartitionCount() - 1, parent));
     }
-    procedure = new SplitProcedure(connection.getClient(), config, parent, this);
+    return new SplitProcedure(connection.getClient(), config, parent, this);
   }
 
   /** Finishes the split of an interrupted command, if there is one, instead of starting another. */
   public Split splitPartition(Duration timeout) throws IOException {
-    Split split = procedure.splitPartition(files.readRequestedPlan(cluster.config()), timeout);
+    Split split =
+        createProcedure().splitPartition(files.readRequestedPlan(cluster.config()), timeout);
     finishSweeps(split, timeout);
     files.deleteRequestedPlan();
     return split;
@@ -131,7 +141,7 @@ public final class SplitRunner implements SplitProcedure.Listener, AutoCloseable
   /** Returns false if there was nothing to cancel. */
   public boolean cancelSplit(Duration timeout) throws IOException {
     isCancelling = true;
-    return procedure.cancelSplit(timeout);
+    return createProcedure().cancelSplit(timeout);
   }
 
   @Override

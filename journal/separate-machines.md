@@ -44,3 +44,18 @@ so 1.5 ms of a core that also runs four processes with cold caches. A relay betw
 
 The shortest round interval, and the choice of C1 alone, come from the emulation, where a datagram costs a quarter as much. Are they right for a partition of a fleet, which has
 50 gateways and 2,700 requests/s? Machines differ more than settings, so four sets of three servers and a load machine each run every variant.
+
+p50 / p99 in ms, of 25 s after 15 s of load, with encryption and before any change. The hosts withheld up to a third of two servers of set 3.
+
+| Variant | Set 1 | Set 2 | Set 3 | Set 4 | Leader's idle share |
+|---|---|---|---|---|---|
+| Rounds at least 6 ms apart | 11.3 / 40 | 11.7 / 42 | 17.7 / 185 | 16.3 / 51 | 11 to 18% |
+| 10 ms | 14.9 / 40 | 13.8 / 26 | 21.5 / 184 | 13.8 / 27 | 29 to 43% |
+| 15 ms | 18.1 / 35 | 18.2 / 34 | 23.3 / 141 | 19.1 / 36 | 33 to 49% |
+| 6 ms, replies not merged | 13.3 / 46 | 12.5 / 41 | 15.3 / 163 | 15.2 / 78 | 10 to 31% |
+| 6 ms, with C2, after 170 s of load | 11.6 / 29 | 15.8 / 55 | 13.8 / 136 | 10.6 / 32 | 20 to 44% |
+
+C2 gains nothing clear for its three minutes. A server that is nearly saturated also loses 12 to 20% to its host, so the p99 needs longer rounds there.
+Merging saves a server no datagram: a reply replica sent 11 to 17 per round, of which four were reports, and 6 to 18% of the rounds timed out.
+
+**Third question.** Does an interval that follows the stages' delay more steeply find 10 ms by itself, and does a delivery that is reported with the next round save its share?

@@ -31,7 +31,11 @@ import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.protocol.reply.ReplyRunWriter;
 import dev.orderpipe.protocol.reply.ReplyRuns;
+import dev.orderpipe.protocol.site.Admission;
 import dev.orderpipe.protocol.site.Site;
+import dev.orderpipe.protocol.site.SiteMap;
+import dev.orderpipe.protocol.site.Timeline;
+import dev.orderpipe.protocol.slot.SiteMessage;
 import dev.orderpipe.protocol.slot.SplitMessage.SplitRequest;
 import dev.orderpipe.protocol.slot.SplitMessage.SplitUpdate;
 import dev.orderpipe.protocol.transport.MessageType;
@@ -98,6 +102,7 @@ final class FakePartition {
   private final int partition;
   private HashRange range = HashRange.ALL;
   private int mapVersion;
+  private SiteMap siteMap = SiteMap.INITIAL;
   private long view;
   private long sessionOpenNs;
   private int sessionId;
@@ -128,13 +133,17 @@ final class FakePartition {
               environments.apply(node), sockets.get(node.index()), settings, node, NODE_KEY));
       SlotChannel channel = transports.getLast().getSlotChannel();
       channel.setSiteListener(
-          (message, principal, source) ->
-              splits.stream()
-                  .filter(
-                      update ->
-                          answersSplitRequests
-                              && message.equals(new SplitRequest(update.split().child())))
-                  .forEach(update -> channel.sendMessage(update, principal, source)));
+          (message, principal, source) -> {
+            if (message instanceof SiteMessage.MapRequest) {
+              channel.sendMessage(new SiteMessage.MapUpdate(siteMap, 0), principal, source);
+            }
+            splits.stream()
+                .filter(
+                    update ->
+                        answersSplitRequests
+                            && message.equals(new SplitRequest(update.split().child())))
+                .forEach(update -> channel.sendMessage(update, principal, source));
+          });
     }
   }
 
@@ -191,6 +200,21 @@ final class FakePartition {
     child.sessionNonce = sessionNonce;
     child.gatewayEpoch = gatewayEpoch;
     child.sessionAddress = sessionAddress;
+  }
+
+  /** Announces a timeline that lacks the records after {@code forkSequence}. */
+  void loseRecordsAfter(long forkSequence) {
+    Timeline timeline = new Timeline(Timeline.createId(1, 1), 0, forkSequence, 0);
+    siteMap =
+        new SiteMap(
+            forkSequence + 1,
+            timeline,
+            List.of(timeline),
+            Site.NONE,
+            Site.NONE,
+            0,
+            SiteMap.NOT_SEALED,
+            Admission.OPEN);
   }
 
   void electNextLeader() {
@@ -342,6 +366,7 @@ final class FakePartition {
         .holderAgeNanos(clock.getMonotonicNs() - sessionOpenNs)
         .testCluster(Flags.encode(testCluster))
         .partitionCount(partitionCount)
+        .siteMapVersion(siteMap.version())
         .mapVersion(mapVersion)
         .datagramBytes(datagramBytes)
         .committedSequence(Math.max(sessionNumber, records.size()) + otherRecordCount)

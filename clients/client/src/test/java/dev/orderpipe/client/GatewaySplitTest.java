@@ -134,6 +134,22 @@ class GatewaySplitTest {
         .hasMessageContaining("was not split at sequence number 5");
   }
 
+  @Test
+  void reportsTheChildsDecisionsAndClosesIfAPromotionLosesTheSplit() throws IOException {
+    GatewayFixture client = startGateway();
+    List<DataLoss> losses = new ArrayList<>();
+    client.gateway.setDataLossHandler(losses::add);
+    splitPartition(0, 1, 2L << 62);
+    submitSteps(client, 10);
+    assertAcceptedInOrder(client);
+
+    partitions.getFirst().loseRecordsAfter(0);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(losses).extracting(DataLoss::partition).containsExactly(0, 1);
+    assertThat(client.gateway.hasLostDecisions()).isTrue();
+  }
+
   private GatewayFixture startGateway() throws IOException {
     return new GatewayFixture(
         simulation, FakePartition.createAccess(1, partitions.getFirst()), GatewaySettings.DEFAULT);

@@ -45,6 +45,17 @@ class RequestQuotaTest {
   }
 
   @Test
+  void admitsRequestsToTheChildOfASplit() {
+    Share share = createShares(1).getFirst();
+    int parentCount = fillShare(share, 0);
+    pipeline.partitionCount = 4;
+
+    assertThat(fillShare(share, 3)).isEqualTo(MAX_UNITS / 4);
+    share.releaseUnits(0, parentCount);
+    assertThat(fillShare(share, 0)).isEqualTo(MAX_UNITS / 4);
+  }
+
+  @Test
   void aBacklogPausesOnlyTheBusiestSession() {
     List<Share> shares = createShares(3);
     shares.get(0).tryAcquire(0, 2000);

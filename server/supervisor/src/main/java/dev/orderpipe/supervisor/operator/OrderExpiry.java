@@ -6,6 +6,7 @@ import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.client.TradingCalendar;
+import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.partition.Split;
 import dev.orderpipe.supervisor.support.Polling;
@@ -123,7 +124,8 @@ public final class OrderExpiry {
             .map(CompletableFuture::join)
             .filter(
                 result ->
-                    result.getReason() != Reason.OK && result.getReason() != Reason.DAY_CLOSED)
+                    result.getOutcome() != Outcome.ACCEPTED
+                        && result.getReason() != Reason.DAY_CLOSED)
             .toList();
     if (!failures.isEmpty()) {
       throw new OperatorException(

@@ -21,7 +21,6 @@ class KeyIndex extends Rows {
 
   private static final int ENTRY_BITS = 13;
   static final int BUCKET_CAPACITY = 1 << ENTRY_BITS;
-  private static final int ENTRY_MASK = (1 << ENTRY_BITS) - 1;
   private static final int MAX_BUCKET_SIZE = BUCKET_CAPACITY / 2;
 
   /** The remaining bits of the hash select a group and a tag. */

@@ -20,6 +20,10 @@
       <artifactId>orderpipe-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.orderpipe</groupId>
+      <artifactId>orderpipe-feed</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.paritytrading.philadelphia</groupId>
       <artifactId>philadelphia-fix44</artifactId>
     </dependency>

@@ -28,5 +28,10 @@
       <artifactId>orderpipe-simulated-io</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.orderpipe</groupId>
+      <artifactId>orderpipe-gateway</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

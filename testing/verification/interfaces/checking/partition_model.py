@@ -179,6 +179,8 @@ class PartitionModel:
             reason = "day_not_started"
         elif is_resend and self._repeats_previous_date(request):
             reason = "possible_duplicate"
+        elif row["reason"] == "request_expired" and request.type == "order":
+            reason = "request_expired"  # The audit does not show the gateway's flag.
         elif request.type == "order" and UNDATED < day < self.day:
             reason = "day_closed"
         elif request.type == "fill" and self._lacks_order_day(request):
@@ -205,7 +207,8 @@ class PartitionModel:
     def _lacks_order_day(self, fill: Request) -> bool:
         key = Key(UNDATED, fill.account, fill.order_id)
         original = self.originals.get(key)
-        if fill.order_day or (original and original.request.trading_day == UNDATED):
+        is_undated = original and original.request.trading_day == UNDATED
+        if fill.order_day or (is_undated and original.request.type == "order"):
             return False
         return bool(self._dropped_dates or self.list_dated_originals(key))
 

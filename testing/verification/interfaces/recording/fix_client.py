@@ -1,5 +1,6 @@
 """A FIX client that pipelines its requests, and reconnects after a failure."""
 
+import itertools
 import socket
 import time
 
@@ -25,6 +26,7 @@ class FixClient(Client):
     query_subjects = ("order",)
     max_batch_size = 6
     _session: FixSession | None = None
+    _locations = itertools.count()
 
     def adapt_messages(self, messages: list[Message]) -> list[Message]:
         """Reports are matched by ClOrdID, so a batch has each ID once."""
@@ -89,19 +91,24 @@ class FixClient(Client):
         self.record_reading(start_time, query, state, sequence)
 
     def _exchange_messages(self, messages: list[tuple[str, FixFields]]) -> dict[str, FixFields]:
-        """Returns the reports by ClOrdID. Some are missing if the connection failed."""
+        """Returns the first report of each ClOrdID. Some are missing if the connection failed.
+
+        Each message has its own SenderLocationID, which tells its answer from later reports.
+        """
         reports = {}
-        pending_ids = {fields[Tag.CL_ORD_ID] for _, fields in messages}
+        pending_ids = {str(next(self._locations)): fields[Tag.CL_ORD_ID] for _, fields in messages}
         try:
             session = self._session or self._open_session()
-            for message_type, fields in messages:
-                session.send_message(message_type, fields)
+            for location, (message_type, fields) in zip(pending_ids, messages):
+                session.send_message(message_type, {Tag.SENDER_LOCATION_ID: location} | fields)
             while pending_ids:
                 report = session.receive_message()
                 request_id = report.get(Tag.CL_ORD_ID) or report.get(Tag.BUSINESS_REJECT_REF_ID, "")
-                if request_id not in pending_ids:
+                expected_id = pending_ids.pop(report.get(Tag.TARGET_LOCATION_ID, ""), None)
+                if expected_id is None:
+                    continue
+                if request_id != expected_id:
                     raise Violation(f"FIX session: {report} answers none of {messages}")
-                pending_ids.remove(request_id)
                 reports[request_id] = report
         except ConnectionError:
             if self._session:

@@ -75,7 +75,8 @@ def decode_answer(report: FixFields) -> Answer:
         return Answer("forbidden", text)
     if report[Tag.MSG_TYPE] == "j" or report.get(Tag.EXEC_TYPE) in ("A", "6"):
         outcome, reason, *_ = text.split(": ")
-        return Answer(outcome, reason)
+        # The gateway repeats a request that has a pending report.
+        return Answer(outcome if report[Tag.MSG_TYPE] == "j" else "unknown", reason)
     partition, sequence = None, None
     if match := DECISION_EXEC_ID.fullmatch(report.get(Tag.EXEC_ID, "")):
         partition, sequence = map(int, match.groups())

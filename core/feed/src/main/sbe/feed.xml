@@ -15,6 +15,7 @@
       <validValue name="NOT_DECIDED" description="The sequencer is up to date, and lacks it">2</validValue>
       <validValue name="BEHIND" description="The sequencer cannot tell whether it is decided">3</validValue>
       <validValue name="ABSENT" description="Its record lacks it, and resumes at nextSequence">4</validValue>
+      <validValue name="OTHER_HISTORY" description="Its record contradicts a gateway's digest">5</validValue>
     </enum>
   </types>
 
@@ -79,7 +80,9 @@
 
   <!-- Subscriber to sequencer, over TCP. subscriberId is random. A sequencer accepts each ticket
        once, and then the next higher one. With ticket 0, the answer's body is only a new ticket.
-       redundant is 1 if the subscriber also asks another sequencer for the same entries. -->
+       redundant is 1 if the subscriber also asks another sequencer for the same entries.
+       A gateway appends the digest of the entry before sequence, or 0, and an OrderFilter. Its
+       answers have the matches of a MatchWriter instead of blocks. -->
   <sbe:message name="FetchRequest" id="203">
     <field name="subscriberId" id="1" type="int64"/>
     <field name="sequence" id="2" type="int64"/>

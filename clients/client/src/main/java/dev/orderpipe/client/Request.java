@@ -378,6 +378,17 @@ public final class Request extends CommandRequest {
     return this;
   }
 
+  /**
+   * Flags the retry of a dated request that must no longer be executed; call it after setting the
+   * content. It gets the original decision, or else the recorded rejection {@link
+   * Reason#REQUEST_EXPIRED}. The flag is not one of its values, and an undated request ignores it.
+   */
+  public Request setExpired() {
+    checkHasId("an expiry flag");
+    encoder.setExpired();
+    return this;
+  }
+
   private void checkHasId(String property) {
     if (!type.hasRequestId()) {
       throw new IllegalStateException("only a request with an ID has " + property);

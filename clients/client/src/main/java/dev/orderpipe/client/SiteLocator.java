@@ -28,7 +28,7 @@ final class SiteLocator {
   private final SlotChannel channel;
   private final int principal;
   private final Listener listener;
-  private SiteMap map = SiteMap.INITIAL;
+  private volatile SiteMap map = SiteMap.INITIAL;
   private long standbySequence;
   private long lastRequestNs = -IDLE_INTERVAL_NS;
   private int nextSlot;

@@ -50,20 +50,24 @@ import org.slf4j.LoggerFactory;
  */
 public final class GatewayServer implements Closeable {
   /** The FIX front end. */
-  public record FixSettings(Endpoint endpoint, FieldPolicy fieldPolicy, StoreDirectory stores) {}
+  public record FixSettings(Endpoint endpoint, FieldPolicy fieldPolicy) {}
 
-  /** The front ends of a gateway, each null if it is disabled. */
+  /** The front ends of a gateway, each null if it is disabled. FIX requires {@code stores}. */
   public record FrontEnds(
       @Nullable FixSettings fix,
       @Nullable Endpoint http,
       @Nullable Endpoint metrics,
-      ClientRegistry clients) {}
+      ClientRegistry clients,
+      @Nullable StoreDirectory stores) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(GatewayServer.class);
   private static final Duration CLUSTER_TIMEOUT = Duration.ofSeconds(60);
 
   /** How long a stopping gateway serves on, until the audit has the orders that it rejected. */
   private static final Duration AUDIT_DRAIN_TIMEOUT = Duration.ofSeconds(10);
+
+  /** How long a fenced process may take to leave the stores. */
+  private static final Duration STORE_LOCK_TIMEOUT = Duration.ofSeconds(15);
 
   private static final Duration TLS_RELOAD_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_IO_THREADS = 8;
@@ -131,6 +135,10 @@ public final class GatewayServer implements Closeable {
     agents.add(dispatcher);
     ClientReloader clients = startReloading(frontEnds);
     addMetrics(dispatcher);
+    EventService events =
+        new EventService(dispatcher, access, awaitStores(frontEnds.stores, dispatcher));
+    resources.push(events);
+    events.addMetrics(metrics);
     if (httpListener != null || metricsListener != null) {
       ApiServer http = new ApiServer(Math.min(coreCount, MAX_IO_THREADS), limit, metrics);
       resources.push(http::close);
@@ -138,7 +146,7 @@ public final class GatewayServer implements Closeable {
         http.serveApi(
             Objects.requireNonNull(frontEnds.http),
             httpListener,
-            new ApiHandler(clients, diskExecutor, dispatcher));
+            new ApiHandler(clients, diskExecutor, dispatcher, events.events));
       }
       if (metricsListener != null) {
         http.serveMetrics(Objects.requireNonNull(frontEnds.metrics), metricsListener);
@@ -148,12 +156,27 @@ public final class GatewayServer implements Closeable {
     // while the HTTP connections can still carry the results.
     resources.push(dispatcher::close);
     if (fix != null) {
-      startFix(fix, Objects.requireNonNull(fixListener), dispatcher, clients);
+      StoreDirectory stores = Objects.requireNonNull(frontEnds.stores);
+      var shared =
+          new FixWorker.Shared(
+              dispatcher,
+              events.events,
+              access.principal(),
+              environment::wakeUp,
+              clock,
+              clients,
+              stores,
+              fix.fieldPolicy,
+              metrics,
+              diskExecutor,
+              Math.min(coreCount, MAX_IO_THREADS));
+      startFix(shared, fix.endpoint, Objects.requireNonNull(fixListener));
     }
     readyListener.run();
     Agent cycle = new PollingCycle(agents.toArray(Agent[]::new), clock);
     while (dispatcher.findStopCause() == null && !isStopRequested) {
       environment.runCycle(cycle);
+      events.checkThreads();
     }
     long deadlineNs = clock.getMonotonicNs() + AUDIT_DRAIN_TIMEOUT.toNanos();
     while (dispatcher.hasPendingRejections()
@@ -201,6 +224,19 @@ public final class GatewayServer implements Closeable {
     }
   }
 
+  /** Returns null if the process that this one has fenced keeps {@code stores}. */
+  private @Nullable StoreDirectory awaitStores(
+      @Nullable StoreDirectory stores, Dispatcher dispatcher) throws IOException {
+    long deadlineNs = clock.getMonotonicNs() + STORE_LOCK_TIMEOUT.toNanos();
+    while (stores != null && !stores.tryLockDirectory()) {
+      if (clock.getMonotonicNs() >= deadlineNs || isStopRequested) {
+        return null;
+      }
+      environment.runCycle(dispatcher);
+    }
+    return stores;
+  }
+
   private @Nullable ServerSocketChannel openListener(@Nullable Endpoint endpoint)
       throws IOException {
     if (endpoint == null) {
@@ -236,28 +272,16 @@ public final class GatewayServer implements Closeable {
     var _ = executor.scheduleWithFixedDelay(task, 0, interval.toNanos(), TimeUnit.NANOSECONDS);
   }
 
-  private void startFix(
-      FixSettings fix, ServerSocketChannel listener, Dispatcher dispatcher, ClientReloader clients)
+  private void startFix(FixWorker.Shared shared, Endpoint endpoint, ServerSocketChannel listener)
       throws IOException {
-    var shared =
-        new FixWorker.Shared(
-            dispatcher,
-            environment::wakeUp,
-            clock,
-            clients,
-            fix.stores,
-            fix.fieldPolicy,
-            metrics,
-            diskExecutor,
-            Math.min(coreCount, MAX_IO_THREADS));
-    FixServer server = new FixServer(shared, selector, POLLING, fix.endpoint, listener, limit);
+    FixServer server = new FixServer(shared, selector, POLLING, endpoint, listener, limit);
     resources.push(server::close);
     // Requests are forwarded in the cycle in which they arrive.
     agents.addFirst(server);
     metrics.addMetric(
         "store_allocation_failures_total",
         "Times that a FIX session's store could not grow.",
-        fix.stores::getAllocationFailureCount);
+        shared.stores()::getAllocationFailureCount);
   }
 
   private void addMetrics(Dispatcher dispatcher) {

@@ -1,6 +1,8 @@
 package dev.orderpipe.client;
 
+import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.record.BatchLayout;
+import dev.orderpipe.protocol.record.EndOfDayEncoder;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RequestReader;
 import java.util.Arrays;
@@ -19,6 +21,17 @@ public final class LibraryInternals {
         order.packedOpenQuantity(), order.packedPrice(), order.isNamedByReplace());
   }
 
+  public static void setOrderUnchanged(Result result, boolean wasUnchanged) {
+    result.setOrderUnchanged(wasUnchanged);
+  }
+
+  /** The leader does this when it logs the command. */
+  public static void setEndOfDayDate(Request endOfDay, int date) {
+    new EndOfDayEncoder()
+        .wrap(endOfDay.getRecord(), BatchLayout.RECORD_HEADER_BYTES)
+        .tradingDay(TradingDays.toEpochDay(date));
+  }
+
   public static void setPositions(Result result, Page<Position> positions) {
     result.setPositions(positions);
   }
@@ -28,7 +41,8 @@ public final class LibraryInternals {
   }
 
   public static long getAccount(Request request) {
-    if (getType(request) == RecordType.ACCOUNT_QUERY) {
+    if (getType(request) == RecordType.ACCOUNT_QUERY
+        || getType(request) == RecordType.POSITIONS_QUERY) {
       return request.getRecord().getLong(BatchLayout.RECORD_HEADER_BYTES);
     }
     RequestReader reader = new RequestReader();

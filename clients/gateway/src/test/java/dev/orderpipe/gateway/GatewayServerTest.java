@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.gateway.auth.ClientRegistry;
+import dev.orderpipe.gateway.events.EventRing;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
 import dev.orderpipe.gateway.fix.store.StoreDirectory;
 import dev.orderpipe.gateway.net.Endpoint;
@@ -49,14 +50,15 @@ class GatewayServerTest {
     ClusterAccess access = bindNodeSockets();
     try (ServerSocketChannel holder = ServerSocketChannel.open().bind(ANY_PORT)) {
       Endpoint endpoint = new Endpoint((InetSocketAddress) holder.getLocalAddress(), null);
-      StoreDirectory stores = new StoreDirectory(directory, 1 << 20);
-      var fix = new GatewayServer.FixSettings(endpoint, new FieldPolicy("EUR", Set.of()), stores);
+      StoreDirectory stores = new StoreDirectory(directory, 1 << 20, EventRing.MIN_BYTES);
+      var fix = new GatewayServer.FixSettings(endpoint, new FieldPolicy("EUR", Set.of()));
       var frontEnds =
           new GatewayServer.FrontEnds(
               isFixPort ? fix : null,
               isFixPort ? null : endpoint,
               null,
-              new ClientRegistry(directory));
+              new ClientRegistry(directory),
+              stores);
 
       Throwable failure;
       try (stores;

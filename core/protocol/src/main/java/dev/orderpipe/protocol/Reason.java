@@ -90,6 +90,8 @@ public enum Reason {
    * Under venue confirmation, an end of day or a kill switch has recalled orders, and closed none.
    */
   RECALLED(58, ACCEPTED),
+  /** A gateway had kept the request pending for too long, and no earlier attempt had arrived. */
+  REQUEST_EXPIRED(61, REJECTED),
   /** The audit's row of a request that a gateway rejected itself. */
   GATEWAY_REJECTED(63, REJECTED),
 

@@ -3,6 +3,7 @@ package dev.orderpipe.recorder;
 import dev.orderpipe.feed.exchange.FeedEnvelope;
 import dev.orderpipe.feed.exchange.SplitList;
 import dev.orderpipe.feed.exchange.TicketTable;
+import dev.orderpipe.feed.format.BlockCursor;
 import dev.orderpipe.feed.message.FetchRequestDecoder;
 import dev.orderpipe.feed.message.FetchStatus;
 import dev.orderpipe.io.BulkMessage;
@@ -44,6 +45,21 @@ final class FeedServer implements Network.BulkHandler {
   /** A subscriber that is at most this many records behind counts as up to date. */
   private static final int MAX_LIVE_BACKLOG = 4096;
 
+  /** Two sequencers serve 200 gateways, and some of them also read the history. */
+  private static final int MAX_GATEWAY_READERS = 128;
+
+  private static final int MAX_WAITING_GATEWAYS = 112;
+
+  // A gateway's stream. It polls, because waking a thread would cost the polling thread's time.
+  private static final long STREAM_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long ACTIVE_POLL_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(500);
+
+  /** Bounds the wake-ups of all streams together. */
+  private static final long POLL_INTERVAL_NS_PER_GATEWAY = TimeUnit.MICROSECONDS.toNanos(150);
+
+  private static final long POSITION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long INACTIVE_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
   /** An answer starts at {@code firstSequence}, and ends once it reaches one of the other two. */
   private record Extent(long firstSequence, long lastSequence, int minBytes) {}
 
@@ -52,9 +68,19 @@ final class FeedServer implements Network.BulkHandler {
       FeedEnvelope envelope,
       ResponseEncoder encoder,
       BulkMessage readWindow,
-      BulkMessage interimMessage) {}
+      BulkMessage interimMessage,
+      BulkMessage scannedEntries,
+      BulkMessage matches,
+      BlockCursor cursor) {}
+
+  /** Appends the body of an answer, and returns its status, which is {@code ABSENT} without one. */
+  private interface BodyWriter {
+    FetchStatus appendBody(BulkMessage response) throws IOException;
+  }
 
   private final SubscriberTable subscribers = new SubscriberTable();
+  private final SubscriberTable gateways =
+      new SubscriberTable(MAX_GATEWAY_READERS, MAX_WAITING_GATEWAYS);
   private final TicketTable tickets;
   private final Environment environment;
   private final SlotChannel slots;
@@ -85,7 +111,10 @@ final class FeedServer implements Network.BulkHandler {
                   envelope,
                   new ResponseEncoder(envelope, ring, sentBytes),
                   new BulkMessage(),
-                  new BulkMessage());
+                  new BulkMessage(),
+                  new BulkMessage(),
+                  new BulkMessage(),
+                  new BlockCursor());
             });
   }
 
@@ -101,8 +130,6 @@ final class FeedServer implements Network.BulkHandler {
     long nonce = envelope.openMessage(body);
     if (envelope.answerKeyRequest(body, nonce, response)) {
       return;
-    } else if (Sessions.isGateway(envelope.getPrincipal())) {
-      throw new IOException("a gateway's key is the wrong key for the feed");
     }
     scratch.get().encoder.beginExchange(nonce, slots);
     FetchRequestDecoder request = decodeRequest(body);
@@ -122,6 +149,20 @@ final class FeedServer implements Network.BulkHandler {
     if (files == null) {
       throw new IOException("this sequencer has not opened its audit record yet");
     }
+    int principal = envelope.getPrincipal();
+    if (Sessions.isGateway(principal) && body.getLength() == 0) {
+      throw new IOException("a gateway's key is the wrong key for the whole feed");
+    } else if (Sessions.isGateway(principal)) {
+      answerGateway(
+          files,
+          request,
+          new FilterScan(body, request.sequence(), principal, scratch.get().matches),
+          response);
+      return;
+    }
+    if (body.getLength() > 0) {
+      throw new IOException("only a gateway's feed request can have a filter");
+    }
     long arrivalNs = environment.getClock().getMonotonicNs();
     SubscriberTable.Subscriber subscriber =
         subscribers.admitSubscriber(
@@ -140,23 +181,146 @@ final class FeedServer implements Network.BulkHandler {
             : new Extent(sequence, request.lastSequence(), RANGE_RESPONSE_BYTES);
     encodeResponse(
         files,
-        extent,
-        subscriber,
+        sequence,
+        answer ->
+            copyEntries(files, extent, subscriber, answer) ? FetchStatus.FOUND : FetchStatus.ABSENT,
         /* namesNextGap= */ maxWaitMs == 0 && request.lastSequence() == 0,
         arrivalNs,
         response);
   }
 
+  /** Leaves what follows the request's fields in {@code body}. */
   private static FetchRequestDecoder decodeRequest(BulkMessage body) throws IOException {
-    if (body.getLength() != FetchRequestDecoder.BLOCK_LENGTH) {
+    if (body.getLength() < FetchRequestDecoder.BLOCK_LENGTH) {
       throw new IOException("a feed request cannot have " + body.getLength() + " bytes");
     }
+    int offset = body.getOffset();
+    body.trim(FetchRequestDecoder.BLOCK_LENGTH, 0);
     return new FetchRequestDecoder()
         .wrap(
             new Buffer(body.getArray()),
-            body.getOffset(),
-            body.getLength(),
+            offset,
+            FetchRequestDecoder.BLOCK_LENGTH,
             FetchRequestDecoder.SCHEMA_VERSION);
+  }
+
+  /** A gateway gets only what its filter selects, and nothing of it runs on the polling thread. */
+  private void answerGateway(
+      RecordStore files, FetchRequestDecoder request, FilterScan scan, BulkMessage response)
+      throws IOException {
+    long arrivalNs = environment.getClock().getMonotonicNs();
+    int maxWaitMs = Math.min(request.maxWaitMs(), MAX_WAIT_MS);
+    SubscriberTable.Subscriber gateway =
+        gateways.admitSubscriber(
+            request.subscriberId(), maxWaitMs > 0, /* isRedundant= */ false, arrivalNs);
+    MessageSink sink = response.getInterimSink();
+    if (sink != null && maxWaitMs > 0) {
+      streamMatches(files, scan, gateway, sink, maxWaitMs);
+    }
+    encodeResponse(
+        files,
+        scan.getFirstUnsentSequence(),
+        body -> {
+          if (scan.getNextSequence() == scan.getFirstUnsentSequence()
+              && !tryScanEntries(files, scan, gateway)) {
+            return scan.hasOtherHistory() ? FetchStatus.OTHER_HISTORY : FetchStatus.ABSENT;
+          }
+          scan.appendMatches(body);
+          return FetchStatus.FOUND;
+        },
+        /* namesNextGap= */ maxWaitMs == 0,
+        arrivalNs,
+        response);
+  }
+
+  /** Ends after {@code maxWaitMs} without a new entry, or when the connection is full. */
+  private void streamMatches(
+      RecordStore files,
+      FilterScan scan,
+      SubscriberTable.Subscriber gateway,
+      MessageSink sink,
+      int maxWaitMs)
+      throws IOException {
+    Clock clock = environment.getClock();
+    long startNs = clock.getMonotonicNs();
+    long sendNs = startNs;
+    long pollIntervalNs =
+        Math.max(ACTIVE_POLL_INTERVAL_NS, gateways.getCount() * POLL_INTERVAL_NS_PER_GATEWAY);
+    long scanEndSequence = getLastSequence(files);
+    for (long nowNs = startNs;
+        nowNs - startNs < STREAM_DURATION_NS;
+        nowNs = clock.getMonotonicNs()) {
+      long remainingMs = maxWaitMs - TimeUnit.NANOSECONDS.toMillis(nowNs - sendNs);
+      if (scan.getNextSequence() <= scanEndSequence) {
+        if (!tryScanEntries(files, scan, gateway)) {
+          return;
+        }
+      } else if (remainingMs <= 0) {
+        return;
+      } else {
+        if (progress.isIdle()) {
+          progress.awaitDecision(
+              () -> scan.getNextSequence() <= getLastSequence(files), (int) remainingMs);
+        } else {
+          files
+              .getDisk()
+              .pause(
+                  Math.max(
+                      pollIntervalNs,
+                      nowNs < gateway.activeDeadlineNs ? 0 : INACTIVE_POLL_INTERVAL_NS));
+        }
+        scanEndSequence = getLastSequence(files);
+        continue;
+      }
+      if (scan.isAwaited()) {
+        gateway.activeDeadlineNs = nowNs + STREAM_DURATION_NS;
+        progress.recordLiveSubscriber(nowNs);
+      }
+      if (scan.isAwaited()
+          || (nowNs - sendNs >= POSITION_INTERVAL_NS
+              && scan.getNextSequence() > scan.getFirstUnsentSequence())) {
+        sendNs = nowNs;
+        BulkMessage message = scratch.get().interimMessage;
+        scratch.get().encoder.beginAnswer(message);
+        scan.appendMatches(message);
+        scratch
+            .get()
+            .encoder
+            .finishAnswer(
+                message, FetchStatus.FOUND, /* nextSequence= */ 0, getLastSequence(files));
+        if (!sink.sendMessage(message)) {
+          return;
+        }
+      }
+    }
+  }
+
+  private boolean tryScanEntries(
+      RecordStore files, FilterScan scan, SubscriberTable.Subscriber gateway) throws IOException {
+    BulkMessage entries = scratch.get().scannedEntries;
+    entries.clear();
+    if (!copyEntries(
+        files,
+        new Extent(scan.getNextSequence(), Long.MAX_VALUE, RESPONSE_BYTES),
+        gateway,
+        entries)) {
+      return false;
+    }
+    scan.scanEntries(scratch.get().cursor.wrap(entries));
+    return !scan.hasOtherHistory();
+  }
+
+  /** Returns false if the record lacks the first sequence number of {@code extent}. */
+  private boolean copyEntries(
+      RecordStore files, Extent extent, SubscriberTable.Subscriber subscriber, BulkMessage target)
+      throws IOException {
+    return scratch
+                .get()
+                .encoder
+                .copyFromRing(
+                    extent.firstSequence(), extent.lastSequence(), extent.minBytes(), target)
+            != 0
+        || copyFromFile(files, extent, subscriber, target);
   }
 
   /** Returns the first sequence number that was not sent. */
@@ -181,13 +345,12 @@ final class FeedServer implements Network.BulkHandler {
 
   private void encodeResponse(
       RecordStore files,
-      Extent extent,
-      SubscriberTable.Subscriber subscriber,
+      long sequence,
+      BodyWriter body,
       boolean namesNextGap,
       long arrivalNs,
       BulkMessage response)
       throws IOException {
-    long sequence = extent.firstSequence();
     ResponseEncoder encoder = scratch.get().encoder;
     encoder.beginAnswer(response);
     // This read must precede that of the last sequence number.
@@ -197,12 +360,8 @@ final class FeedServer implements Network.BulkHandler {
     FetchStatus status;
     if (sequence > getLastSequence(files)) {
       status = progress.isLive() ? FetchStatus.NOT_DECIDED : FetchStatus.BEHIND;
-    } else if (encoder.copyFromRing(sequence, extent.lastSequence(), extent.minBytes(), response)
-            != 0
-        || copyFromFile(files, extent, subscriber, response)) {
-      status = FetchStatus.FOUND;
     } else {
-      status = FetchStatus.ABSENT;
+      status = body.appendBody(response);
     }
     long lastSequence = getLastSequence(files);
     long nextSequence = 0;

@@ -31,9 +31,24 @@ final class SubscriberTable {
     private long requestNs;
     private boolean waitsForDecisions;
     private boolean isRedundant;
+
+    /** Until then, a gateway's stream looks for new entries more often. */
+    volatile long activeDeadlineNs = Long.MIN_VALUE;
   }
 
   private final Map<Long, Subscriber> subscribersById = new HashMap<>();
+  private final int maxCount;
+  private final int maxWaitingCount;
+
+  /** Creates the table of those that read every record. */
+  SubscriberTable() {
+    this(MAX_SUBSCRIBERS, MAX_WAITING_SUBSCRIBERS);
+  }
+
+  SubscriberTable(int maxCount, int maxWaitingCount) {
+    this.maxCount = maxCount;
+    this.maxWaitingCount = maxWaitingCount;
+  }
 
   /** Unless {@code isRedundant}, the subscriber may displace one that another sequencer serves. */
   synchronized Subscriber admitSubscriber(
@@ -55,9 +70,13 @@ final class SubscriberTable {
     return subscriber;
   }
 
+  synchronized int getCount() {
+    return subscribersById.size();
+  }
+
   private boolean isFull(boolean waitsForDecisions) {
-    return subscribersById.size() >= MAX_SUBSCRIBERS
-        || (waitsForDecisions && countWaitingSubscribers() >= MAX_WAITING_SUBSCRIBERS);
+    return subscribersById.size() >= maxCount
+        || (waitsForDecisions && countWaitingSubscribers() >= maxWaitingCount);
   }
 
   private void evictRedundantSubscriber() {

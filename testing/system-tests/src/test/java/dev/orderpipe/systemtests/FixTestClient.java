@@ -8,11 +8,13 @@ import dev.orderpipe.systemtests.GatewayFixture.GatewayProcess;
 import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
 import quickfix.DefaultMessageFactory;
@@ -48,6 +50,9 @@ final class FixTestClient extends ApplicationAdapter implements AutoCloseable {
   private final CompletableFuture<String> logoutText = new CompletableFuture<>();
   private final List<String> sentRejects = new CopyOnWriteArrayList<>();
   private final SocketInitiator initiator;
+
+  /** The ClOrdID and the MsgType of each request without an answer, or null to keep all reports. */
+  private volatile @Nullable List<List<String>> unansweredRequests = new CopyOnWriteArrayList<>();
 
   FixTestClient(GatewayProcess gateway, Credentials credentials) throws ConfigError {
     this(gateway, credentials, "FIX.4.4", "ResetOnLogon=Y\n");
@@ -129,7 +134,14 @@ final class FixTestClient extends ApplicationAdapter implements AutoCloseable {
     assertThat(listBodyFields(report)).isEqualTo(listBodyFields(original));
   }
 
+  /** Makes {@link #awaitReport} also return the reports that answer no request. */
+  FixTestClient includeUnsolicitedReports() {
+    unansweredRequests = null;
+    return this;
+  }
+
   void sendRequest(Message request) throws Exception {
+    addUnansweredRequest(request);
     assertThat(awaitValue(session).send(request)).isTrue();
   }
 
@@ -137,6 +149,7 @@ final class FixTestClient extends ApplicationAdapter implements AutoCloseable {
    * While it is disconnected, the engine stores the request, and sends it after a ResendRequest.
    */
   void queueRequest(Message request) throws Exception {
+    addUnansweredRequest(request);
     awaitValue(session).send(request);
   }
 
@@ -157,10 +170,19 @@ final class FixTestClient extends ApplicationAdapter implements AutoCloseable {
   }
 
   Message requestStatus(int account, String orderId) throws Exception {
+    return requestReport(createStatusRequest(account, orderId));
+  }
+
+  /** Like {@link #queueRequest}. */
+  void requestStatusLater(int account, String orderId) throws Exception {
+    queueRequest(createStatusRequest(account, orderId));
+  }
+
+  private static Message createStatusRequest(int account, String orderId) {
     Message request = new OrderStatusRequest(new ClOrdID(orderId), new Side(Side.BUY));
     request.setInt(Account.FIELD, account);
     request.setString(Symbol.FIELD, "BRK.B");
-    return requestReport(request);
+    return request;
   }
 
   List<Message> getUnreadReports() {
@@ -197,12 +219,39 @@ final class FixTestClient extends ApplicationAdapter implements AutoCloseable {
 
   @Override
   public void fromApp(Message message, SessionID sessionId) {
-    reports.add(message);
+    List<List<String>> requests = unansweredRequests;
+    if (requests == null
+        || !message.isSetField(ClOrdID.FIELD)
+        || requests.stream()
+            .filter(request -> isAnswer(message, request))
+            .findFirst()
+            .filter(requests::remove)
+            .isPresent()) {
+      reports.add(message);
+    }
   }
 
   @Override
   public void close() {
     initiator.stop(true);
+  }
+
+  private void addUnansweredRequest(Message request) throws Exception {
+    List<List<String>> requests = unansweredRequests;
+    if (requests != null && request.isSetField(ClOrdID.FIELD)) {
+      requests.add(
+          List.of(request.getString(ClOrdID.FIELD), request.getHeader().getString(MsgType.FIELD)));
+    }
+  }
+
+  /** Of an order's reports, only those of its later changes have a TransactTime. */
+  private static boolean isAnswer(Message report, List<String> request) {
+    return report.getOptionalString(ClOrdID.FIELD).equals(Optional.of(request.getFirst()))
+        && switch (request.getLast()) {
+          case MsgType.ORDER_SINGLE, MsgType.ORDER_STATUS_REQUEST ->
+              !report.isSetField(TransactTime.FIELD);
+          default -> true;
+        };
   }
 
   private static List<String> listBodyFields(Message message) {

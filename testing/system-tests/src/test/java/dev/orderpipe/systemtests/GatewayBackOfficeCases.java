@@ -6,6 +6,7 @@ import static dev.orderpipe.systemtests.FixTestClient.createOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import dev.orderpipe.systemtests.GatewayFixture.GatewayProcess;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,8 +14,6 @@ import quickfix.Message;
 import quickfix.field.Account;
 import quickfix.field.ClOrdID;
 import quickfix.field.MassCancelRequestType;
-import quickfix.field.Side;
-import quickfix.field.Symbol;
 import quickfix.field.TransactTime;
 import quickfix.fix44.OrderMassCancelRequest;
 
@@ -118,9 +117,18 @@ abstract class GatewayBackOfficeCases extends GatewayCases {
 
     Message original = trader.requestReport(cancel);
     assertFields(original, "150=4", "151=0", "14=4", "6=0.5");
-    original.setField(new Symbol("[N/A]"));
-    original.setField(new Side(Side.UNDISCLOSED));
-    FixTestClient.assertSameDecision(trader.requestReport(cancel), original);
+    assertFields(
+        trader.requestReport(cancel),
+        "97=Y",
+        "17=" + original.getString(FIX44Tags.ExecID),
+        "37=" + original.getString(FIX44Tags.OrderID),
+        "150=4",
+        "39=4",
+        "151=0",
+        "14=4",
+        "6=0.5",
+        "55=[N/A]",
+        "54=7");
   }
 
   @Test

@@ -87,8 +87,8 @@ abstract class GatewayResendCases extends GatewayCases {
   @ParameterizedTest
   @CsvSource({
     "-1, 150=8, day_closed",
-    "-30, 150=A, unknown: day_expired",
-    "2, 150=A, unknown: day_not_started"
+    "-30, 35=j, unknown: day_expired",
+    "2, 35=j, unknown: day_not_started"
   })
   void anOrderOfAnotherDateIsNotExecuted(int dayOffset, String execType, String text)
       throws Exception {
@@ -177,7 +177,9 @@ abstract class GatewayResendCases extends GatewayCases {
       Signals.sendSignal("STOP", nodePids);
       try {
         assertFields(fix.requestReport(order), "150=A");
-        assertFields(fix.requestReport(markAsResend(order)), "150=A");
+        // The library can call the start of an outage an overload.
+        assertThat(fix.requestReport(markAsResend(order)).toString())
+            .containsAnyOf("\001150=A\001", "\001380=4\001");
         http.postJson("/v1/deposits", "{'account':15,'id':'D','amount':100}", 503);
         http.awaitStatus("/health", 503);
       } finally {

@@ -71,7 +71,12 @@ abstract class GatewaySessionCases extends GatewayCases {
       try (RawFixClient client = RawFixClient.logOn(gateway, fixture.getTreasury())) {
         client.sendText(client.formatOrder(63, "first-" + round));
         String report = client.readMessage();
-        int expectedNumber = 2 + client.getTestRequestCount();
+        int expectedNumber = 2;
+        // An order of the previous connection is reported if its decision follows this Logon.
+        for (; report.matches(".*\\|11=[0-9]+-[0-9]+\\|.*"); expectedNumber++) {
+          report = client.readMessage();
+        }
+        expectedNumber += client.getTestRequestCount();
         assertThat(report).contains("|34=" + expectedNumber + "|", "|11=first-" + round + "|");
         StringBuilder orders = new StringBuilder();
         for (int index = 0; index < 1500; index++) {

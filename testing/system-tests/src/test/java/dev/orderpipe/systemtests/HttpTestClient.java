@@ -17,6 +17,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.util.Base64;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
@@ -48,6 +49,13 @@ final class HttpTestClient implements AutoCloseable {
 
   JsonNode getJson(String path, int expectedStatus) throws Exception {
     return new ObjectMapper().readTree(sendRequest(createRequest(path), expectedStatus));
+  }
+
+  Stream<String> getLines(String path) throws Exception {
+    HttpResponse<Stream<String>> response =
+        client.send(createRequest(path).build(), HttpResponse.BodyHandlers.ofLines());
+    assertThat(response.statusCode()).isEqualTo(200);
+    return response.body();
   }
 
   JsonNode postDeposit(int account, String id, int amount) throws Exception {

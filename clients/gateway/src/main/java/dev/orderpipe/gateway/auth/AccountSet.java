@@ -1,10 +1,10 @@
 package dev.orderpipe.gateway.auth;
 
+import dev.orderpipe.feed.filter.AccountRanges;
+import dev.orderpipe.feed.filter.AccountRanges.Range;
 import dev.orderpipe.gateway.input.FieldParser;
 import dev.orderpipe.protocol.AccountIds;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
@@ -20,21 +20,13 @@ public final class AccountSet {
   private static final Pattern NUMBER_RANGE = Pattern.compile("([0-9]+) *- *([-0-9]*)");
   private static final String GROUP_SUFFIX = ":*";
 
-  private record Range(long first, long last) {}
-
   private final String text;
 
-  // Disjoint ranges of account IDs, in ascending order.
-  private final long[] firstAccounts;
-  private final long[] lastAccounts;
+  private final AccountRanges ranges;
 
-  private final long[] sortedGroups;
-
-  private AccountSet(String text, List<Range> ranges, long[] sortedGroups) {
+  private AccountSet(String text, AccountRanges ranges) {
     this.text = text;
-    this.sortedGroups = sortedGroups;
-    firstAccounts = ranges.stream().mapToLong(Range::first).toArray();
-    lastAccounts = ranges.stream().mapToLong(Range::last).toArray();
+    this.ranges = ranges;
   }
 
   public static AccountSet parse(String text) {
@@ -48,25 +40,20 @@ public final class AccountSet {
         ranges.add(parseRange(item));
       }
     }
-    return new AccountSet(
-        String.join(",", items), mergeRanges(ranges), groups.build().sorted().toArray());
+    return new AccountSet(String.join(",", items), new AccountRanges(ranges, groups.build()));
   }
 
   public boolean contains(long account) {
-    int index = Arrays.binarySearch(firstAccounts, account);
-    int precedingIndex = -index - 2;
-    return index >= 0
-        || (precedingIndex >= 0 && account <= lastAccounts[precedingIndex])
-        || Arrays.binarySearch(sortedGroups, AccountIds.getGroup(account)) >= 0;
+    return ranges.contains(account);
+  }
+
+  public AccountRanges getRanges() {
+    return ranges;
   }
 
   /** Returns the account if the set has exactly one. */
   public OptionalLong findOnlyAccount() {
-    return sortedGroups.length == 0
-            && firstAccounts.length == 1
-            && firstAccounts[0] == lastAccounts[0]
-        ? OptionalLong.of(firstAccounts[0])
-        : OptionalLong.empty();
+    return ranges.findOnlyAccount();
   }
 
   @Override
@@ -94,16 +81,5 @@ public final class AccountSet {
               + item);
     }
     return new Range(first, last);
-  }
-
-  private static List<Range> mergeRanges(List<Range> ranges) {
-    ranges.sort(Comparator.comparingLong(Range::first));
-    List<Range> merged = new ArrayList<>();
-    for (Range range : ranges) {
-      Range previous =
-          !merged.isEmpty() && merged.getLast().last >= range.first ? merged.removeLast() : range;
-      merged.add(new Range(previous.first, Math.max(previous.last, range.last)));
-    }
-    return merged;
   }
 }

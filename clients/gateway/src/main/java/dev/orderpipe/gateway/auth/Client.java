@@ -6,6 +6,7 @@ import dev.orderpipe.gateway.input.JsonFields;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One version of a client's file. */
@@ -19,7 +20,9 @@ public record Client(String name, String passwordHash, Permissions permissions) 
   private static final List<String> FIELD_NAMES =
       Stream.concat(
               Stream.of(PASSWORD_HASH, ACCOUNTS, REUSES_IDS),
-              Stream.of(Privilege.values()).map(Privilege::getFieldName))
+              Stream.concat(
+                  Stream.of(Privilege.values()).map(Privilege::getFieldName),
+                  Stream.of(ClientOption.values()).map(ClientOption::getFieldName)))
           .toList();
 
   static Client parseJson(String name, byte[] json) {
@@ -27,12 +30,20 @@ public record Client(String name, String passwordHash, Permissions permissions) 
     AccountSet accounts = AccountSet.parse(fields.getString(ACCOUNTS));
     Set<Privilege> privileges = EnumSet.noneOf(Privilege.class);
     for (Privilege privilege : Privilege.values()) {
-      if (fields.hasField(privilege.getFieldName())
-          && fields.getBoolean(privilege.getFieldName())) {
+      if (isSet(fields, privilege.getFieldName())) {
         privileges.add(privilege);
       }
     }
-    return new Client(name, fields.getString(PASSWORD_HASH), new Permissions(accounts, privileges));
+    Set<ClientOption> options =
+        Stream.of(ClientOption.values())
+            .filter(option -> isSet(fields, option.getFieldName()))
+            .collect(Collectors.toSet());
+    return new Client(
+        name, fields.getString(PASSWORD_HASH), new Permissions(accounts, privileges, options));
+  }
+
+  private static boolean isSet(JsonFields fields, String flagName) {
+    return fields.hasField(flagName) && fields.getBoolean(flagName);
   }
 
   String formatJson() {
@@ -43,6 +54,9 @@ public record Client(String name, String passwordHash, Permissions permissions) 
             .put(ACCOUNTS, permissions.accounts().toString());
     for (Privilege privilege : Privilege.values()) {
       object.put(privilege.getFieldName(), permissions.privileges().contains(privilege));
+    }
+    for (ClientOption option : ClientOption.values()) {
+      object.put(option.getFieldName(), permissions.hasOption(option));
     }
     return object.toPrettyString();
   }

@@ -4,9 +4,26 @@ import dev.orderpipe.protocol.AccountIds;
 import java.util.Set;
 
 /** What an authenticated client may do. */
-public record Permissions(AccountSet accounts, Set<Privilege> privileges) {
+public record Permissions(
+    AccountSet accounts, Set<Privilege> privileges, Set<ClientOption> options) {
   public Permissions {
     privileges = Set.copyOf(privileges);
+    options = Set.copyOf(options);
+  }
+
+  public Permissions(AccountSet accounts, Set<Privilege> privileges) {
+    this(accounts, privileges, Set.of());
+  }
+
+  public boolean hasOption(ClientOption option) {
+    return options.contains(option);
+  }
+
+  /** Precedes every request but a query. */
+  public void checkMaySubmit() {
+    if (hasOption(ClientOption.DROP_COPY)) {
+      throw new PermissionException("a drop-copy client may submit only queries");
+    }
   }
 
   /** Returns {@code account} if the client may use it. */

@@ -12,6 +12,8 @@ import dev.orderpipe.gateway.monitoring.EventLog;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.partition.PartitionMap;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.util.ArrayList;
@@ -158,6 +160,21 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
   @Override
   public long getHistoryId(Result result) {
     return gateway.getHistoryId(result.getPartition(), result.getSequence());
+  }
+
+  @Override
+  public long findHistoryId(int partition, long sequence) {
+    return gateway.getHistoryId(partition, sequence);
+  }
+
+  /** Thread-safe. */
+  public PartitionMap getPartitionMap() {
+    return gateway.getPartitionMap();
+  }
+
+  /** Has every partition of {@link #getPartitionMap}. Thread-safe. */
+  public ClusterConfig getConfig() {
+    return gateway.getConfig();
   }
 
   @Override

@@ -40,6 +40,9 @@ public interface Pipeline {
   /** Returns the {@link Gateway#getHistoryId} of {@code result}, while a listener receives that. */
   long getHistoryId(Result result);
 
+  /** Like {@link #getHistoryId}, for any decision. */
+  long findHistoryId(int partition, long sequence);
+
   int getPartitionCount();
 
   int getPartition(long account);

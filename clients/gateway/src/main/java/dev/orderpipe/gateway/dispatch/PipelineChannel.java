@@ -109,6 +109,11 @@ public final class PipelineChannel implements Pipeline {
   }
 
   @Override
+  public long findHistoryId(int partition, long sequence) {
+    return cluster.findHistoryId(partition, sequence);
+  }
+
+  @Override
   public int getPartitionCount() {
     return cluster.getPartitionCount();
   }

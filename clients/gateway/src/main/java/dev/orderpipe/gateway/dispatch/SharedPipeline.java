@@ -17,6 +17,9 @@ public interface SharedPipeline {
   /** See {@link RejectionRecorder}. */
   void recordRejection(GatewayRejection rejection);
 
+  /** See {@link Pipeline#findHistoryId}. */
+  long findHistoryId(int partition, long sequence);
+
   int getPartitionCount();
 
   /** Returns the latest known trading day of {@code account}, or 0. */

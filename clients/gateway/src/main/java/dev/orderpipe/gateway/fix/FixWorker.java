@@ -4,10 +4,11 @@ import dev.orderpipe.gateway.auth.ClientReloader;
 import dev.orderpipe.gateway.dispatch.Pipeline;
 import dev.orderpipe.gateway.dispatch.PipelineChannel;
 import dev.orderpipe.gateway.dispatch.RequestQuota;
+import dev.orderpipe.gateway.events.OrderEvents;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
 import dev.orderpipe.gateway.fix.order.OrderApplication;
 import dev.orderpipe.gateway.fix.session.SessionContext;
-import dev.orderpipe.gateway.fix.store.StoreProvider;
+import dev.orderpipe.gateway.fix.store.StoreDirectory;
 import dev.orderpipe.gateway.monitoring.GatewayMetrics;
 import dev.orderpipe.gateway.net.IoLoop;
 import dev.orderpipe.io.Agent;
@@ -25,10 +26,12 @@ public final class FixWorker implements Agent, AutoCloseable {
    */
   public record Shared(
       Pipeline cluster,
+      OrderEvents events,
+      int gatewayId,
       Runnable wakeUpPollingThread,
       Clock clock,
       ClientReloader clients,
-      StoreProvider stores,
+      StoreDirectory stores,
       FieldPolicy policy,
       GatewayMetrics metrics,
       Executor diskExecutor,
@@ -40,6 +43,7 @@ public final class FixWorker implements Agent, AutoCloseable {
   private static final double CLUSTER_COST = 0.16;
 
   private final PipelineChannel channel;
+  private final OrderApplication application;
   private final IoLoop loop;
 
   /**
@@ -48,6 +52,19 @@ public final class FixWorker implements Agent, AutoCloseable {
    */
   public FixWorker(Shared shared, int index, Selector selector, Runnable wakeUpAction) {
     channel = new PipelineChannel(shared.cluster, shared.wakeUpPollingThread, wakeUpAction);
+    application =
+        new OrderApplication(
+            new OrderApplication.Context(
+                channel,
+                shared.events,
+                shared.gatewayId,
+                shared.policy,
+                shared.stores::openJournal,
+                shared.clock,
+                wakeUpAction));
+    if (index == 0) {
+      application.cancelOrdersOfPreviousProcess();
+    }
     SessionContext sessions =
         new SessionContext(
             shared.clock,
@@ -56,7 +73,7 @@ public final class FixWorker implements Agent, AutoCloseable {
             new RequestQuota(channel, shared.workerCount),
             shared.metrics,
             shared.diskExecutor,
-            new OrderApplication(channel, shared.policy));
+            application);
     loop =
         new IoLoop(
             selector,
@@ -76,12 +93,12 @@ public final class FixWorker implements Agent, AutoCloseable {
 
   @Override
   public int doWork(long nowNs) {
-    return channel.deliverResults() + loop.doWork(nowNs);
+    return channel.deliverResults() + application.doWork(nowNs) + loop.doWork(nowNs);
   }
 
   @Override
   public long getNextDeadlineNs() {
-    return loop.getNextDeadlineNs();
+    return Math.min(loop.getNextDeadlineNs(), application.getNextDeadlineNs());
   }
 
   /**

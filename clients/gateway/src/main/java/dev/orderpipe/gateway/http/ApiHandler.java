@@ -4,6 +4,7 @@ import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.orderpipe.gateway.auth.Client;
@@ -11,6 +12,7 @@ import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.auth.ClientReloader;
 import dev.orderpipe.gateway.auth.PermissionException;
 import dev.orderpipe.gateway.dispatch.SharedPipeline;
+import dev.orderpipe.gateway.events.OrderEvents;
 import dev.orderpipe.gateway.http.ApiRequest.Credentials;
 import dev.orderpipe.gateway.http.RequestHandler.Login;
 import dev.orderpipe.gateway.http.RequestHandler.Responder;
@@ -27,6 +29,7 @@ import java.util.regex.Pattern;
 public final class ApiHandler {
   private static final String DESCRIPTION_PATH = "/openapi.yaml";
   private static final String HEALTH_PATH = "/health";
+  private static final String EVENTS_PATH = "/v1/events";
   private static final String REFERENCE_PRICES_PATH = "/v1/reference-prices";
   private static final Pattern QUERY_PATH =
       Pattern.compile(
@@ -35,13 +38,16 @@ public final class ApiHandler {
   private final ClientReloader clients;
   private final Executor diskExecutor;
   private final SharedPipeline pipeline;
+  private final OrderEvents events;
   private final Response description;
 
   /**
    * {@code diskExecutor} reads the file of a client that is not loaded, or has another password.
    */
-  public ApiHandler(ClientReloader clients, Executor diskExecutor, SharedPipeline pipeline)
+  public ApiHandler(
+      ClientReloader clients, Executor diskExecutor, SharedPipeline pipeline, OrderEvents events)
       throws IOException {
+    this.events = events;
     this.clients = clients;
     this.diskExecutor = diskExecutor;
     this.pipeline = pipeline;
@@ -101,6 +107,12 @@ public final class ApiHandler {
 
   private void startOperation(ApiRequest request, Login login, Responder responder) {
     responder.setLogin(login);
+    if (request.uri().getPath().equals(EVENTS_PATH)) {
+      request.checkMethod("GET");
+      diskExecutor.execute(
+          () -> runStep(responder, () -> startStream(request, login.client(), responder)));
+      return;
+    }
     Operation operation = routeOperation(request, new Operations(pipeline, login.client()));
     operation
         .calls()
@@ -116,6 +128,16 @@ public final class ApiHandler {
                                     operation.responseFactory().apply(answer)))));
     // The event loop first reads its other sockets, so one wake-up serves all their requests.
     responder.execute(pipeline::flushCalls);
+  }
+
+  private void startStream(ApiRequest request, Client client, Responder responder) {
+    try {
+      responder.sendStream(
+          new EventStream(request, client, events, clients.getRegistry(), pipeline));
+    } catch (IOException e) {
+      throw new HttpError(
+          HTTP_UNAVAILABLE, "cannot follow this client's orders: " + e.getMessage());
+    }
   }
 
   /** Turns an exception of {@code step} into the response. */

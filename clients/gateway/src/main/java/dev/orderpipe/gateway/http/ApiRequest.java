@@ -14,7 +14,13 @@ import java.util.Map;
 
 /** The parts of an HTTP request that are read. An absent header is empty. */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-record ApiRequest(String method, URI uri, String authorization, String contentType, byte[] body) {
+record ApiRequest(
+    String method,
+    URI uri,
+    String authorization,
+    String contentType,
+    String lastEventId,
+    byte[] body) {
   record Credentials(String name, String password) {}
 
   private static final String BASIC_SCHEME = "Basic ";

@@ -12,6 +12,8 @@ import dev.orderpipe.gateway.monitoring.GatewayMetrics;
 import dev.orderpipe.gateway.net.ConnectionLimit;
 import dev.orderpipe.gateway.net.Endpoint;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -46,11 +48,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   /** Closing with unread input resets the connection, which can discard the response. */
   private static final Duration LINGER_TIMEOUT = Duration.ofSeconds(1);
 
+  private static final Duration STREAM_POLL_INTERVAL = Duration.ofMillis(10);
+
   private enum State {
     IDLE,
     RECEIVING,
     RUNNING,
     WRITING,
+    /** The response is an {@link EventStream}, and the deadline is that of its unread part. */
+    STREAMING,
     /** The output has ended, and the input is discarded. */
     LINGERING
   }
@@ -112,6 +118,38 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       writeResponse(response);
     } else {
       execute(() -> writeResponse(response));
+    }
+  }
+
+  @Override
+  public void sendStream(EventStream stream) {
+    execute(
+        () -> {
+          enterState(State.STREAMING, IDLE_TIMEOUT);
+          decoder.discardInput(channel);
+          channel.writeAndFlush(ResponseEncoder.encodeStreamHead(channel.alloc()));
+          isClosing |= isHead;
+          continueStream(stream);
+        });
+  }
+
+  private void continueStream(EventStream stream) {
+    if (isClosing || stream.isEnded()) {
+      isClosing = true;
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(this::onResponseWritten);
+      return;
+    }
+    if (channel.isWritable()) {
+      enterState(State.STREAMING, IDLE_TIMEOUT);
+      String text = stream.pollText(channel.eventLoop().ticker().nanoTime());
+      if (!text.isEmpty()) {
+        channel.writeAndFlush(ByteBufUtil.writeUtf8(channel.alloc(), text));
+      }
+    }
+    if (channel.isActive()) {
+      long delayNs =
+          stream.hasBacklog() && channel.isWritable() ? 0 : STREAM_POLL_INTERVAL.toNanos();
+      channel.eventLoop().schedule(() -> continueStream(stream), delayNs, TimeUnit.NANOSECONDS);
     }
   }
 

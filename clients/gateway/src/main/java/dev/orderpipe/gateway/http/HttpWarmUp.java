@@ -11,6 +11,7 @@ import dev.orderpipe.gateway.auth.ClientReloader;
 import dev.orderpipe.gateway.auth.Permissions;
 import dev.orderpipe.gateway.dispatch.Answer;
 import dev.orderpipe.gateway.dispatch.SharedPipeline;
+import dev.orderpipe.gateway.events.OrderEvents;
 import dev.orderpipe.gateway.monitoring.GatewayMetrics;
 import dev.orderpipe.gateway.net.ConnectionLimit;
 import dev.orderpipe.gateway.net.Endpoint;
@@ -64,7 +65,11 @@ public final class HttpWarmUp implements SharedPipeline {
       server.serveApi(
           endpoint,
           listener,
-          new ApiHandler(new ClientReloader(clients, clock), Runnable::run, pipeline));
+          new ApiHandler(
+              new ClientReloader(clients, clock),
+              Runnable::run,
+              pipeline,
+              OrderEvents.createUnconnected(clock)));
       long endNs = clock.getMonotonicNs() + duration.toNanos();
       do {
         try (SocketChannel channel = SocketChannel.open(listener.getLocalAddress())) {
@@ -87,6 +92,11 @@ public final class HttpWarmUp implements SharedPipeline {
   @Override
   public void recordRejection(GatewayRejection rejection) {
     throw new IllegalStateException("a warm-up order was rejected: " + rejection.cause());
+  }
+
+  @Override
+  public long findHistoryId(int partition, long sequence) {
+    return 0;
   }
 
   @Override

@@ -52,6 +52,7 @@ record Operations(SharedPipeline pipeline, Client client) {
 
   /** Sends each price to every partition. */
   Operation setReferencePrices(ApiRequest request) {
+    client.permissions().checkMaySubmit();
     client.permissions().checkPrivilege(Privilege.REFERENCE_PRICES);
     request.checkNoParameters("put every field into the body");
     JsonFields prices =

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.util.AsciiString;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.Arrays;
@@ -32,10 +33,13 @@ final class RequestAssembler {
   /** Nearly all requests name the same host, and {@link #HOST} is slow. */
   private static volatile String lastValidHost = "";
 
+  private static final AsciiString LAST_EVENT_ID = AsciiString.cached("last-event-id");
+
   private final String method;
   private final URI target;
   private final String authorization;
   private final String contentType;
+  private final String lastEventId;
   private byte[] body = {};
 
   RequestAssembler(HttpRequest head) {
@@ -51,6 +55,7 @@ final class RequestAssembler {
     method = head.method().name();
     target = parseTarget(head.uri());
     authorization = getHeader(head, HttpHeaderNames.AUTHORIZATION);
+    lastEventId = head.headers().get(LAST_EVENT_ID, "");
     contentType = getHeader(head, HttpHeaderNames.CONTENT_TYPE);
   }
 
@@ -79,7 +84,7 @@ final class RequestAssembler {
   }
 
   ApiRequest createRequest() {
-    return new ApiRequest(method, target, authorization, contentType, body);
+    return new ApiRequest(method, target, authorization, contentType, lastEventId, body);
   }
 
   private static void checkHost(HttpRequest head) {

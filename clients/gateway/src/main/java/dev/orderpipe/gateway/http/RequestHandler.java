@@ -21,6 +21,11 @@ interface RequestHandler {
     /** Call it once. */
     void sendResponse(Response response);
 
+    /**
+     * Call it instead of {@link #sendResponse}. The end of {@code stream} closes the connection.
+     */
+    void sendStream(EventStream stream);
+
     /** Closes instead of responding, which tells the client that the outcome is unknown. */
     void abortResponse(Throwable cause);
   }

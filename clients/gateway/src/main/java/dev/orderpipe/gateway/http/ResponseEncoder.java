@@ -26,6 +26,19 @@ final class ResponseEncoder {
     return allocator.ioBuffer().writeBytes("HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1));
   }
 
+  /** The body has no length, and ends with the connection. */
+  static ByteBuf encodeStreamHead(ByteBufAllocator allocator) {
+    String head =
+        "HTTP/1.1 200 OK\r\n"
+            + "date: %s\r\n"
+            + "content-type: %s\r\n"
+            + "cache-control: no-store\r\n"
+            + "connection: close\r\n\r\n";
+    return allocator
+        .ioBuffer()
+        .writeBytes(head.formatted(formatDate(), EventStream.CONTENT_TYPE).getBytes(ISO_8859_1));
+  }
+
   /** The response to a HEAD request has the length of the body that it omits. */
   static ByteBuf encodeResponse(
       Response response, boolean omitsBody, boolean isClosing, ByteBufAllocator allocator) {

@@ -26,10 +26,7 @@ final class StateJson {
   private StateJson() {}
 
   static ObjectNode formatAccount(long account, Result state, int currentDay) {
-    ObjectNode body =
-        AccountIds.isNamed(account)
-            ? createObject().put("account", AccountIds.format(account))
-            : createObject().put("account", account);
+    ObjectNode body = createAccountObject(account);
     body.put("balance", Money.format(state.getBalance()))
         .put("exposure", Money.format(state.getExposure()))
         .put("filled_exposure", Money.format(state.getFilledExposure()))
@@ -38,6 +35,12 @@ final class StateJson {
     putConstant(body, "account_type", state.getAccountType());
     putConstant(body, "account_status", state.getAccountStatus());
     return body;
+  }
+
+  static ObjectNode createAccountObject(long account) {
+    return AccountIds.isNamed(account)
+        ? createObject().put("account", AccountIds.format(account))
+        : createObject().put("account", account);
   }
 
   static ObjectNode formatOrder(OrderState order) {

@@ -55,6 +55,7 @@ enum Submission {
   }
 
   void checkPrivilege(Permissions permissions) {
+    permissions.checkMaySubmit();
     if (privilege != null) {
       permissions.checkPrivilege(privilege);
     }

@@ -282,6 +282,30 @@ paths:
         "4XX": {$ref: "#/components/responses/Error"}
         "503": {$ref: "#/components/responses/Undecided"}
         "504": {$ref: "#/components/responses/Undecided"}
+  /v1/events:
+    get:
+      operationId: followEvents
+      summary: Follow the changes of the client's orders, or of a drop-copy client's accounts
+      description: >
+        Server-sent events. `start` precedes the changes, `change` has an OrderChange, and `heartbeat`
+        follows 5 s of silence. Each has an ID, after which this gateway resumes without a gap or a
+        repetition. `error` ends the stream.
+      parameters:
+        - {name: Last-Event-ID, in: header, description: Prevails over the query, schema: {type: string, pattern: "^[0-9]{1,18}$"}}
+        - {name: after, in: query, description: The ID of the last event received, schema: {type: string, pattern: "^[0-9]{1,18}$"}}
+        - name: snapshot
+          in: query
+          description: Instead of `after`. `state` events, each with a FollowedOrder and no ID, precede `start`
+          schema: {type: boolean, default: false}
+      responses:
+        "200":
+          description: The stream, which ends with the connection
+          content:
+            text/event-stream:
+              schema: {type: string}
+        "410": {$ref: "#/components/responses/Error"}
+        "4XX": {$ref: "#/components/responses/Error"}
+        "503": {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
     basic: {type: http, scheme: basic}
@@ -603,3 +627,42 @@ components:
         trading_day: {type: integer, format: int32, description: The date for new requests}
         account_type: {$ref: "#/components/schemas/AccountType"}
         account_status: {$ref: "#/components/schemas/AccountStatus"}
+    FollowedOrder:
+      type: object
+      required: [account, order_id, order_day, client, status, symbol, side, time_in_force, quantity, open_quantity, filled_quantity, average_price]
+      properties:
+        account: {$ref: "#/components/schemas/Account"}
+        order_id: {$ref: "#/components/schemas/Id"}
+        order_day: {type: integer}
+        replace_id: {type: string, description: The last replace that took effect}
+        client: {type: string, description: Empty for an order that no FIX or HTTP client sent}
+        status: {type: string, enum: [open, partially_filled, pending_cancel, pending_replace, filled, cancelled, expired, rejected]}
+        reason: {type: string, description: "In a state, why the risk checks rejected the order. In a change, the decision of its cause"}
+        symbol: {$ref: "#/components/schemas/Symbol"}
+        side: {$ref: "#/components/schemas/Side"}
+        time_in_force: {$ref: "#/components/schemas/TimeInForce"}
+        quantity: {type: number}
+        price: {type: string, description: Absent for a market order}
+        open_quantity: {type: number}
+        filled_quantity: {type: number}
+        average_price: {type: string}
+        pending_quantity: {type: number}
+        pending_price: {type: string}
+    OrderChange:
+      allOf:
+        - $ref: "#/components/schemas/FollowedOrder"
+        - type: object
+          required: [change, cause, reason, exec_id, partition, sequence, time]
+          properties:
+            change: {type: string, enum: [new, rejected, fill, bust, pending_cancel, pending_replace, cancelled, expired, replaced, cancel_rejected, replace_rejected]}
+            cause: {type: string, description: "The type of the request or command, such as venue_cancel"}
+            exec_id: {type: string, description: "The ExecID of FIX, which is equal on every gateway"}
+            partition: {type: integer}
+            sequence: {type: integer, format: int64}
+            time: {type: string, format: date-time}
+            cancel_id: {type: string, description: The cancel that is pending or ends with this change}
+            pending_replace_id: {type: string, description: Likewise for a replace}
+            trade_id: {type: string, description: The ID of the fill or the bust}
+            last_quantity: {type: number}
+            last_price: {type: string}
+            busted_exec_id: {type: string, description: The fill that a bust reverses}

@@ -49,6 +49,13 @@ final class FakePipeline implements Pipeline {
     call.listener.onResult(Result.create(reason, 0, expectedDay, 7, isDuplicate));
   }
 
+  /** Decides the oldest submission for the first time, at {@code sequence}. */
+  void answerAt(long sequence, Reason reason, boolean wasOrderUnchanged) {
+    Result result = Result.create(reason, 0, calls.element().tradingDay, sequence, false);
+    LibraryInternals.setOrderUnchanged(result, wasOrderUnchanged);
+    calls.remove().listener.onResult(result);
+  }
+
   /** Accepts the oldest submission, which must be of the current day. */
   void acceptCall() {
     answerCall(FixFixture.TODAY, Reason.OK, /* isDuplicate= */ false);
@@ -112,6 +119,11 @@ final class FakePipeline implements Pipeline {
 
   @Override
   public long getHistoryId(Result result) {
+    return historyId;
+  }
+
+  @Override
+  public long findHistoryId(int partition, long sequence) {
     return historyId;
   }
 

@@ -7,8 +7,12 @@ import static dev.orderpipe.gateway.fix.FixFixture.TODAY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.client.GatewayRejection;
+import dev.orderpipe.client.LibraryInternals;
 import dev.orderpipe.client.OrderState;
+import dev.orderpipe.client.Page;
+import dev.orderpipe.client.Position;
 import dev.orderpipe.client.Request;
+import dev.orderpipe.client.Result;
 import dev.orderpipe.gateway.FieldList;
 import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Money;
@@ -22,6 +26,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -257,5 +262,49 @@ class FixBrokerTest {
                         .setTradingDay(TODAY)
                         .setTransactTimeMicros(NOW_MICROS)))
         .contains(pipeline.calls.element().recordText());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "IBM   270115C00190500, 1, 167=OPT|77=O|201=1|202=190.5|200=202701|205=15|541=20270115, ",
+    "IBM270115P00190000, 2, 167=OPT|77=C|201=0, ",
+    "IBM, 5, 77=O, ",
+    "IBM, 1, 167=OPT, unsupported SecurityType(167) OPT",
+    "IBM, 1, 202=190, unsupported StrikePrice(202) 190",
+    "IBM270115P00190000, 1, 202=191, unsupported StrikePrice(202) 191",
+    "IBM270115P00190000, 1, 541=20270116, unsupported MaturityDate(541) 20270116",
+    "IBM, 2, 77=O, unsupported PositionEffect(77) O",
+    "IBM, 5, 77=C, unsupported PositionEffect(77) C"
+  })
+  void acceptsTheFieldsOfAnOptionOnlyIfItsSymbolAndSideImplyThem(
+      String symbol, int side, String fields, String expectedError) {
+    connection.sendMessage(
+        'D', 2, ORDER.replace("55=IBM|54=1", "55=" + symbol + "|54=" + side) + "|" + fields);
+    if (expectedError == null) {
+      assertThat(pipeline.calls.element().type()).isEqualTo(RecordType.ORDER);
+    } else {
+      pipeline.answerQuery(TODAY, Reason.NOT_FOUND, false);
+      pipeline.answerQuery(TODAY, Reason.NOT_FOUND, false);
+      assertThat(connection.expectMessage("150=8", "103=11")).contains(expectedError);
+    }
+  }
+
+  @Test
+  void reportsThePositionsOfAllPagesAndResendsThem() {
+    String request = "710=P|724=0|453=1|448=x|447=D|452=24|1=1|581=1|715=20270108|60=" + NOW;
+    connection.sendFields(TestConnection.addHeader('?', 2, request).replace("35=?", "35=AN"));
+    answerPositions(9, new Position("IBM", false, new BigDecimal("2.5"), BigDecimal.ZERO, 0));
+    answerPositions(0, new Position("IBM", true, BigDecimal.TEN, BigDecimal.ZERO, 7));
+
+    connection.expectMessage("35=AO", "710=P", "727=1", "728=0", "729=0");
+    connection.expectMessage("35=AP", "710=P", "55=IBM", "704=2.5", "705=10");
+    connection.sendMessage('2', 3, "7=3|16=3");
+    connection.expectMessage("35=AP", "43=Y");
+  }
+
+  private void answerPositions(long nextCursor, Position position) {
+    Result result = Result.create(Reason.OK, 0, 0, 8, false);
+    LibraryInternals.setPositions(result, new Page<>(List.of(position), nextCursor));
+    pipeline.calls.remove().listener().onResult(result);
   }
 }

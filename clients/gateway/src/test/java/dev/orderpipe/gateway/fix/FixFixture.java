@@ -5,9 +5,12 @@ import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.auth.ClientReloader;
 import dev.orderpipe.gateway.auth.Permissions;
 import dev.orderpipe.gateway.dispatch.RequestQuota;
+import dev.orderpipe.gateway.events.EventRing;
+import dev.orderpipe.gateway.events.TestFeed;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
 import dev.orderpipe.gateway.fix.order.OrderApplication;
 import dev.orderpipe.gateway.fix.session.SessionContext;
+import dev.orderpipe.gateway.fix.store.RequestFile;
 import dev.orderpipe.gateway.fix.store.SessionStore;
 import dev.orderpipe.gateway.fix.store.StoreDirectory;
 import dev.orderpipe.gateway.monitoring.GatewayMetrics;
@@ -39,17 +42,23 @@ final class FixFixture implements Clock {
   final ClientRegistry clients;
   final String password;
   final GatewayMetrics metrics = new GatewayMetrics();
+  final TestFeed feed = new TestFeed(this, EventRing.MIN_BYTES);
+
   int machineCrashCount;
+  Duration epochOffset = Duration.ZERO;
 
   /** Applies to the stores that are created later. */
   int storeBytes = StoreDirectory.DEFAULT_STORE_MIB << 20;
 
   private final Map<String, ByteBuffer> storeBytesByClient = new HashMap<>();
+  private final Path directory;
+  private OrderApplication application;
   private ClientReloader reloader;
   private SessionContext context;
   private long elapsedNs;
 
   FixFixture(Path directory) throws IOException {
+    this.directory = directory;
     clients = new ClientRegistry(directory);
     password = clients.addClient("desk-a", new Permissions(AccountSet.parse("1-2"), Set.of()));
     clients.addClient("desk-b", new Permissions(AccountSet.parse("3"), Set.of()));
@@ -61,6 +70,18 @@ final class FixFixture implements Clock {
     pipeline.calls.clear();
     reloader = new ClientReloader(clients, this);
     FieldPolicy policy = new FieldPolicy("EUR", Set.of(7001));
+    feed.restartGateway();
+    application =
+        new OrderApplication(
+            new OrderApplication.Context(
+                pipeline,
+                feed.events,
+                TestFeed.GATEWAY_ID,
+                policy,
+                name -> new RequestFile(directory.resolve(name + ".pending")),
+                this,
+                () -> {}));
+    application.cancelOrdersOfPreviousProcess();
     context =
         new SessionContext(
             this,
@@ -69,7 +90,7 @@ final class FixFixture implements Clock {
             new RequestQuota(pipeline, /* threadCount= */ 1),
             metrics,
             Runnable::run,
-            new OrderApplication(pipeline, policy));
+            application);
   }
 
   /** Accepts the submitted requests, and returns their number. */
@@ -79,6 +100,13 @@ final class FixFixture implements Clock {
       pipeline.acceptCall();
     }
     return count;
+  }
+
+  /** Reports the new events. */
+  void runApplication() {
+    while (application.doWork(elapsedNs) > 0) {
+      Thread.onSpinWait();
+    }
   }
 
   void reloadClients() {
@@ -113,7 +141,10 @@ final class FixFixture implements Clock {
 
   void advanceTime(Duration duration, TestConnection... connections) {
     for (long step = 0; step < duration.toMillis() / 100; step++) {
-      elapsedNs += TimeUnit.MILLISECONDS.toNanos(100);
+      for (int slice = 0; slice < 10; slice++) {
+        elapsedNs += TimeUnit.MILLISECONDS.toNanos(10);
+        runApplication();
+      }
       Stream.of(connections).forEach(TestConnection::checkTimers);
     }
   }
@@ -131,6 +162,6 @@ final class FixFixture implements Clock {
 
   @Override
   public long getEpochMicros() {
-    return START.toEpochMilli() * 1000;
+    return START.plus(epochOffset).toEpochMilli() * 1000;
   }
 }

@@ -14,12 +14,14 @@ import dev.orderpipe.protocol.Reason;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * The fuzz target for the meaning of well-framed FIX messages. Nothing is submitted without the
@@ -43,6 +45,8 @@ public final class FixRequestFuzzer {
 
   private static final String EXTRA_FIELDS =
       "1=3|49=desk-b|115=desk-b|43=Y|97=Y|37=20270107-2-B|55=Y|59=3|99=2|231=100|15=USD|58=a|554=a|925=a";
+  private static final Pattern PENDING_REPORT =
+      Pattern.compile("\\|35=8\\|.*\\|58=(refused|unknown): ");
   private static final int MAX_BATCH_SIZE = 4;
 
   private static FixRequestFuzzer instance;
@@ -102,7 +106,13 @@ public final class FixRequestFuzzer {
       for (int count = 1 + mutator.selectIndex(MAX_BATCH_SIZE); count > 0; count--) {
         sendRequest(connection, number++);
       }
-      answerSubmissions();
+      acceptedRecords.clear();
+      do {
+        answerSubmissions();
+        // The requests that have a pending report are submitted again.
+        fixture.pipeline.refusal = null;
+        fixture.advanceTime(Duration.ofMillis(100));
+      } while (!fixture.pipeline.calls.isEmpty());
       checkAnswers(connection);
     } while (mutator.selectIndex(8) != 0);
     // The cause of a disconnection is logged.
@@ -131,7 +141,6 @@ public final class FixRequestFuzzer {
 
   /** Answers in any order. An answer may cause further submissions. */
   private void answerSubmissions() {
-    acceptedRecords.clear();
     List<String> permittedRecords =
         requestsByNumber.values().stream()
             .flatMap(request -> request.listPermittedRecords().stream())
@@ -155,6 +164,9 @@ public final class FixRequestFuzzer {
     List<List<String>> answeredIds = new ArrayList<>();
     String text;
     while ((text = connection.pollMessage(/* checksDictionary= */ true)) != null) {
+      if (PENDING_REPORT.matcher(text).find()) {
+        continue;
+      }
       FieldList answer = FieldMutator.parseFields(text);
       ExpectedFixRequest rejected = requestsByNumber.get(answer.getLongOrDefault("45", 0));
       answeredIds.add((rejected == null ? answer : rejected.body()).listValues("11"));
@@ -166,7 +178,7 @@ public final class FixRequestFuzzer {
       }
     }
     assertThat(answeredIds)
-        .as("the ClOrdIDs of the answers to %s", requestsByNumber)
+        .as("the ClOrdIDs of the final answers to %s", requestsByNumber)
         .containsExactlyInAnyOrderElementsOf(
             requestsByNumber.values().stream()
                 .map(request -> request.body().listValues("11"))

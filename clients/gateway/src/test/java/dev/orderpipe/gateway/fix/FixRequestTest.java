@@ -12,6 +12,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,7 +58,7 @@ class FixRequestTest {
 
   @ParameterizedTest
   @CsvSource({
-    "167=OPT, SecurityType(167) OPT; supported: CS",
+    "167=FUT, SecurityType(167) FUT; supported: CS",
     "231=100, ContractMultiplier(231) 100; supported: 1",
     "231=1.5, ContractMultiplier(231) 1.5; supported: 1",
     "15=USD, Currency(15) USD; supported: EUR",
@@ -195,24 +198,27 @@ class FixRequestTest {
     }
     connection.expectMessage("150=6", "58=unknown: unavailable");
 
-    pipeline.refusal = null;
+    pipeline.refusal = Reason.UNAVAILABLE;
     connection.sendMessage('D', 3, ORDER);
-    pipeline.answerCall(TODAY, Reason.UNAVAILABLE, false);
     connection.expectMessage("150=A", "58=refused: unavailable");
   }
 
   @Test
-  void reportsEveryUndecidedRequestAsPending() {
+  void reportsAnUndecidedRequestAsPendingOnlyInAnOutage() {
     TestConnection connection = fixture.logOn();
     int number = 2;
-    for (Reason reason : Reason.values()) {
+    // A later refusal would also end the requests that are pending.
+    Set<Reason> outages = Set.of(Reason.UNAVAILABLE, Reason.TIMEOUT, Reason.SESSION_LOST);
+    for (Reason reason :
+        Stream.of(Reason.values()).sorted(Comparator.comparing(outages::contains)).toList()) {
       if (!reason.outcome().isDecision()) {
         pipeline.refusal = reason;
         String text = "58=" + reason.outcome() + ": " + reason;
+        boolean isOutage = outages.contains(reason);
         connection.sendMessage('D', number++, ORDER);
-        connection.expectMessage("150=A", text);
+        connection.expectMessage(isOutage ? "150=A" : "380=4", text);
         connection.sendMessage('F', number++, CANCEL);
-        connection.expectMessage("150=6", text);
+        connection.expectMessage(isOutage ? "150=6" : "380=4", text);
         connection.sendMessage('q', number++, MASS_CANCEL);
         connection.expectMessage("35=j", "380=4", "379=M", text);
       }
@@ -293,7 +299,7 @@ class FixRequestTest {
     fixture.restartGateway();
     TestConnection connection = fillPartition();
     connection.sendMessage('D', MAX_UNANSWERED_REQUESTS + 2, ORDER);
-    connection.expectMessage("150=A", "58=refused: overloaded");
+    connection.expectMessage("35=j", "380=4", "58=refused: overloaded");
     connection.sendMessage('D', MAX_UNANSWERED_REQUESTS + 3, ORDER.replace("1=1|", "1=2|"));
     assertThat(pipeline.calls).hasSize(MAX_UNANSWERED_REQUESTS + 1);
   }

@@ -63,7 +63,7 @@ class FixTradingDayTest {
   void aTimeOutsideTheLoggedBoundariesSubmitsNothing(String time, String expectedReason) {
     connection.sendMessage('D', 2, ORDER.replace(NOW, time));
 
-    connection.expectMessage("150=A", "58=unknown: " + expectedReason);
+    connection.expectMessage("35=j", "380=4", "379=A", "58=unknown: " + expectedReason);
     assertThat(pipeline.calls).isEmpty();
   }
 

@@ -14,6 +14,7 @@ import dev.orderpipe.gateway.auth.Permissions;
 import dev.orderpipe.gateway.auth.Privilege;
 import dev.orderpipe.gateway.dispatch.Answer;
 import dev.orderpipe.gateway.dispatch.SharedPipeline;
+import dev.orderpipe.gateway.events.OrderEvents;
 import dev.orderpipe.gateway.monitoring.GatewayMetrics;
 import dev.orderpipe.gateway.net.ConnectionLimit;
 import dev.orderpipe.io.system.SystemClock;
@@ -29,6 +30,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
@@ -93,7 +95,11 @@ final class HttpFixture implements SharedPipeline {
 
   static ApiHandler createHandler(ClientRegistry clients, SharedPipeline pipeline)
       throws IOException {
-    return new ApiHandler(new ClientReloader(clients, new SystemClock()), Runnable::run, pipeline);
+    return new ApiHandler(
+        new ClientReloader(clients, new SystemClock()),
+        Runnable::run,
+        pipeline,
+        OrderEvents.createUnconnected(new SystemClock()));
   }
 
   /** The handler's pipeline must answer at once. */
@@ -102,6 +108,11 @@ final class HttpFixture implements SharedPipeline {
     handler.handleRequest(
         request,
         new RequestHandler.Responder() {
+          @Override
+          public void sendStream(EventStream stream) {
+            sendResponse(new Response(200, EventStream.CONTENT_TYPE, stream.pollText(0), Map.of()));
+          }
+
           @Override
           public void setLogin(RequestHandler.Login login) {}
 
@@ -187,6 +198,11 @@ final class HttpFixture implements SharedPipeline {
   @Override
   public void recordRejection(GatewayRejection rejection) {
     rejections.add(rejection);
+  }
+
+  @Override
+  public long findHistoryId(int partition, long sequence) {
+    return 0xab;
   }
 
   @Override

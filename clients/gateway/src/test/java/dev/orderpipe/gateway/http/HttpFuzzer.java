@@ -113,6 +113,11 @@ public final class HttpFuzzer implements SharedPipeline {
   }
 
   @Override
+  public long findHistoryId(int partition, long sequence) {
+    return 0;
+  }
+
+  @Override
   public int getPartitionCount() {
     return 1;
   }
@@ -137,6 +142,7 @@ public final class HttpFuzzer implements SharedPipeline {
         new URI("/v1/" + mutator.mutateText(parts[0])),
         altersHeaders ? mutator.mutateText(authorization) : authorization,
         altersHeaders ? mutator.mutateText(Response.JSON) : Response.JSON,
+        "",
         mutator.mutateText(body).getBytes(ISO_8859_1));
   }
 }

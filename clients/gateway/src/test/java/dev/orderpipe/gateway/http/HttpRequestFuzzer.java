@@ -139,6 +139,11 @@ public final class HttpRequestFuzzer implements SharedPipeline {
   }
 
   @Override
+  public long findHistoryId(int partition, long sequence) {
+    return 0;
+  }
+
+  @Override
   public int getPartitionCount() {
     return 2;
   }
@@ -185,6 +190,7 @@ public final class HttpRequestFuzzer implements SharedPipeline {
         URI.create("/v1/" + (expected.isPost() ? expected.resource() : formatQueryPath())),
         "Basic " + token,
         Response.JSON,
+        "",
         (expected.isPost() ? formatBody() : "").getBytes(UTF_8));
   }
 

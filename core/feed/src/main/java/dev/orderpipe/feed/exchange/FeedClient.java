@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches decided entries from the sequencers of one partition. Blocking, and not thread-safe. */
@@ -74,7 +75,10 @@ public final class FeedClient {
 
   private boolean listsSplits;
 
-  /** {@code key} is the feed's, or a keyring of an operator or the nodes. */
+  /** Appends a gateway's filter to a request. */
+  private Consumer<BulkMessage> filter = _ -> {};
+
+  /** {@code key} is the feed's, or a keyring. A gateway's needs a {@link FilteredFeed}. */
   public FeedClient(Environment environment, TransportSettings settings, KeySource key) {
     this(
         environment,
@@ -224,8 +228,20 @@ public final class FeedClient {
         .redundant(Flags.encode(isRedundant))
         .lastSequence(rangeEndSequence)
         .listsSplits(Flags.encode(listsSplits));
+    if (ticket != TicketTable.NO_TICKET) {
+      filter.accept(request);
+    }
     envelope.signMessage(request);
     stream = environment.getNetwork().startExchange(sequencer, request.toByteArray(), timeoutMs);
+  }
+
+  void setFilter(Consumer<BulkMessage> filter) {
+    this.filter = filter;
+  }
+
+  /** Returns what follows the header of the last answer. */
+  BulkMessage getBody() {
+    return response;
   }
 
   boolean isStreaming() {
@@ -256,7 +272,13 @@ public final class FeedClient {
     }
   }
 
+  /**
+   * The next connection starts with a request for a ticket, which is short enough for any limit.
+   */
   void closeStream() throws IOException {
+    if (stream != null) {
+      ticketsBySequencer.clear();
+    }
     try (MessageSource _ = stream) {
       stream = null;
     }

@@ -106,19 +106,16 @@ public final class FeedReader implements Closeable {
    * @throws PositionLostException if the previous record is not of the sequencers' history
    */
   public void pollRecords(int maxWaitMs, RecordHandler handler) throws IOException {
-    if (!hasUnpassedRecords && client.searchPrimary(/* isOutage= */ outageCause != null)) {
-      close();
-      lastKnownSequence = 0;
-    }
+    followPrimary();
     if (receivers != null && tryPollQueue(receivers.getQueue(), maxWaitMs, handler)) {
       return;
     }
     closeReceivers();
     long endSequence = nextSequence + MAX_RECORDS_PER_POLL;
     do {
-      BlockCursor entries = fetchEntries(maxWaitMs);
-      if (entries != null) {
-        passRecords(entries, handler);
+      Answer answer = fetchAnswer(maxWaitMs);
+      if (answer != null) {
+        passRecords(answer.entries(), handler);
       }
     } while (nextSequence < endSequence && client.hasWaitingAnswer());
     if (usesLiveReceivers
@@ -134,6 +131,34 @@ public final class FeedReader implements Closeable {
   public void close() throws IOException {
     closeReceivers();
     client.closeStream();
+  }
+
+  /** For a caller that reads the answers itself. Returns null in an outage. */
+  @Nullable Answer pollAnswer(int maxWaitMs) throws IOException {
+    followPrimary();
+    return fetchAnswer(maxWaitMs);
+  }
+
+  /** Ends a stream unless that continues at {@code sequence}. */
+  void seekPosition(long sequence, long digest) throws IOException {
+    if (sequence != nextSequence) {
+      client.closeStream();
+    }
+    advancePosition(sequence, digest);
+  }
+
+  /** Follows {@link #pollAnswer}. */
+  void advancePosition(long sequence, long digest) {
+    nextSequence = sequence;
+    previousDigest = digest;
+    followsRetention = false;
+  }
+
+  private void followPrimary() throws IOException {
+    if (!hasUnpassedRecords && client.searchPrimary(/* isOutage= */ outageCause != null)) {
+      close();
+      lastKnownSequence = 0;
+    }
   }
 
   private void closeReceivers() {
@@ -227,7 +252,7 @@ public final class FeedReader implements Closeable {
         .summaryStatistics();
   }
 
-  private @Nullable BlockCursor fetchEntries(int maxWaitMs) throws IOException {
+  private @Nullable Answer fetchAnswer(int maxWaitMs) throws IOException {
     List<String> causes = new ArrayList<>();
     List<Long> retainedSequences = new ArrayList<>();
     int shorterLogCount = 0;
@@ -246,7 +271,7 @@ public final class FeedReader implements Closeable {
       }
       if (answer.status() != FetchStatus.ABSENT) {
         outageCause = null;
-        return answer.entries();
+        return answer;
       }
       retainedSequences.add(answer.nextSequence());
       causes.add(

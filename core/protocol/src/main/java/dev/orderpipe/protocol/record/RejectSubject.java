@@ -23,4 +23,19 @@ public enum RejectSubject {
   public short value() {
     return value;
   }
+
+  /**
+   * Returns the subject that a venue's rejection has for an open order. Closing an order that is
+   * live at the venue is the costly error, so it is the last choice.
+   *
+   * @param mayBeLive whether the order has a cancel, a recall, a fill or a replace
+   */
+  public RejectSubject resolve(boolean namesPendingReplace, boolean mayBeLive) {
+    if (this != UNSPECIFIED) {
+      return this;
+    } else if (namesPendingReplace) {
+      return REPLACE;
+    }
+    return mayBeLive ? CANCEL : ORDER;
+  }
 }

@@ -7,6 +7,7 @@ import static dev.orderpipe.protocol.record.RequestLayout.HAS_SYMBOL;
 import static dev.orderpipe.protocol.record.RequestLayout.ID_OFFSET;
 import static dev.orderpipe.protocol.record.RequestLayout.OPTION_CAPACITY;
 import static dev.orderpipe.protocol.record.RequestLayout.OPTION_CLIENT;
+import static dev.orderpipe.protocol.record.RequestLayout.OPTION_EXPIRED;
 import static dev.orderpipe.protocol.record.RequestLayout.OPTION_ORDER_DAY;
 import static dev.orderpipe.protocol.record.RequestLayout.OPTION_TRADER;
 import static dev.orderpipe.protocol.record.RequestLayout.OPTION_TRANSACT_TIME;
@@ -39,6 +40,7 @@ public final class RequestEncoder {
   private int variant;
   private long transactTimeMicros;
   private int capacityCode;
+  private boolean isExpired;
 
   public RequestEncoder() {
     this(new Buffer(BatchLayout.MAX_RECORD_BYTES));
@@ -109,6 +111,11 @@ public final class RequestEncoder {
     return putOptions();
   }
 
+  public RequestEncoder setExpired() {
+    isExpired = true;
+    return putOptions();
+  }
+
   public RequestEncoder setOrderEpochDay(int epochDay) {
     orderEpochDay = epochDay;
     return putOptions();
@@ -163,6 +170,7 @@ public final class RequestEncoder {
     orderEpochDay = TradingDays.NONE;
     variant = 0;
     transactTimeMicros = 0;
+    isExpired = false;
     capacityCode = 0;
     client.useStorage(0);
     trader.useStorage(0);
@@ -201,7 +209,7 @@ public final class RequestEncoder {
 
   private RequestEncoder putOptions() {
     checkLength();
-    int options = 0;
+    int options = isExpired ? OPTION_EXPIRED : 0;
     int offset = optionsOffset + 1;
     if (orderEpochDay != TradingDays.NONE) {
       options |= OPTION_ORDER_DAY;

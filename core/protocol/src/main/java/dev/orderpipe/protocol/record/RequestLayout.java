@@ -1,5 +1,6 @@
 package dev.orderpipe.protocol.record;
 
+
 /**
  * The body of every record that has a request ID. Only {@link RequestEncoder} and {@link
  * RequestReader} use it.
@@ -56,7 +57,10 @@ final class RequestLayout {
   /** A length byte and the trader's name. */
   static final int OPTION_TRADER = 32;
 
-  static final int ALL_OPTIONS = 2 * OPTION_TRADER - 1;
+  /** No bytes. The request may only repeat a decision, which is not among its values either. */
+  static final int OPTION_EXPIRED = 64;
+
+  static final int ALL_OPTIONS = 2 * OPTION_EXPIRED - 1;
 
   private RequestLayout() {}
 }

@@ -10,6 +10,7 @@ import static dev.orderpipe.protocol.record.RequestLayout.ID_OFFSET;
 import static dev.orderpipe.protocol.record.RequestLayout.LENGTH_MASK;
 import static dev.orderpipe.protocol.record.RequestLayout.OPTION_CAPACITY;
 import static dev.orderpipe.protocol.record.RequestLayout.OPTION_CLIENT;
+import static dev.orderpipe.protocol.record.RequestLayout.OPTION_EXPIRED;
 import static dev.orderpipe.protocol.record.RequestLayout.OPTION_ORDER_DAY;
 import static dev.orderpipe.protocol.record.RequestLayout.OPTION_TRADER;
 import static dev.orderpipe.protocol.record.RequestLayout.OPTION_TRANSACT_TIME;
@@ -112,6 +113,10 @@ public final class RequestReader {
   /** Returns whether a FIX client flagged the message as a resend. That is not a request value. */
   public boolean isPossibleResend() {
     return (descriptor & POSSIBLE_RESEND) != 0;
+  }
+
+  public boolean isExpired() {
+    return hasOption(OPTION_EXPIRED);
   }
 
   public long getAccount() {

@@ -148,6 +148,7 @@ final class BatchPlan {
     record.day = request.getEpochDay();
     record.orderDay = request.getOrderEpochDay();
     record.isPossibleResend = request.isPossibleResend();
+    record.isExpired = request.isExpired();
     idHash.hash(record.account, request.getIdWords(), request.getIdLength());
     record.keyHigh =
         idHash.getFirstHalf() ^ (record.kind == PlannedRecord.VENUE_EVENT ? VENUE_KEY_MASK : 0);

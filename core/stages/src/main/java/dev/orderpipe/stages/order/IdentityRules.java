@@ -148,6 +148,8 @@ final class IdentityRules {
       return;
     } else if (record.isPossibleResend && repeatsPreviousDate(record)) {
       reason = Reason.POSSIBLE_DUPLICATE;
+    } else if (record.isExpired) {
+      reason = Reason.REQUEST_EXPIRED;
     } else if (day < dates.getCurrentDay() && record.kind == PlannedRecord.ORDER) {
       reason = Reason.DAY_CLOSED;
     } else if (lacksOrderDay(record)) {

@@ -42,6 +42,7 @@ final class PlannedRecord {
   int day;
   int orderDay;
   boolean isPossibleResend;
+  boolean isExpired;
   long keyHigh;
   int keyLow;
   long fingerprint;

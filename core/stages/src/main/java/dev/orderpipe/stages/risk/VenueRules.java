@@ -73,8 +73,12 @@ final class VenueRules {
   }
 
   private void applyReject(RejectSubject namedSubject, long sequence) {
-    RejectSubject subject =
-        namedSubject == RejectSubject.UNSPECIFIED ? inferRejectSubject() : namedSubject;
+    boolean mayBeLive =
+        orders.hasFlag(IS_CANCEL_PENDING)
+            || orders.isRecalled()
+            || orders.getFilledQuantity() != 0
+            || orders.getReplaceRow() != ABSENT;
+    RejectSubject subject = namedSubject.resolve(orders.isNamedByPendingReplace(), mayBeLive);
     if (subject == RejectSubject.ORDER) {
       orders.cancelOrder(sequence);
     } else if (subject == RejectSubject.CANCEL) {
@@ -82,19 +86,6 @@ final class VenueRules {
     } else if (orders.isNamedByPendingReplace()) {
       orders.resolveReplace(/* isAccepted= */ false, sequence);
     }
-  }
-
-  /** Closing an order that is live at the venue is the costly error, so it is the last choice. */
-  private RejectSubject inferRejectSubject() {
-    if (orders.isNamedByPendingReplace()) {
-      return RejectSubject.REPLACE;
-    }
-    boolean mayBeLive =
-        orders.hasFlag(IS_CANCEL_PENDING)
-            || orders.isRecalled()
-            || orders.getFilledQuantity() != 0
-            || orders.getReplaceRow() != ABSENT;
-    return mayBeLive ? RejectSubject.CANCEL : RejectSubject.ORDER;
   }
 
   private Reason decideFill(PlannedRequest fill, long sequence) {

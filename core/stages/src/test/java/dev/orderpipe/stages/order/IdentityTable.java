@@ -188,6 +188,9 @@ final class IdentityTable {
           encoder.encodeRequest(parseType(words), account, id, orderId, null, Side.NULL_VAL, 0, 0);
       default -> encoder.encodeIdentity(parseType(words), account, id);
     }
+    if (fields.containsKey("expired")) {
+      encoder.setExpired();
+    }
     return encoder
         .setOrderEpochDay(Integer.parseInt(fields.getOrDefault("order_day", "0")))
         .setVariant(Integer.parseInt(fields.getOrDefault("variant", "0")))

@@ -329,6 +329,18 @@ class RequestIdentityTest {
   }
 
   @Test
+  void expiredRequestRepeatsItsDecisionOrIsRecordedAsRejected() throws IOException {
+    IdentityTable.assertOutputs(
+        """
+        1 | calendar 10 10 9      | calendar
+        2 | order 10 A            | new
+        3 | order 10 A expired    | retry 2
+        4 | order 10 B expired    | request_expired order
+        5 | order 10 B            | retry 4
+        """);
+  }
+
+  @Test
   void flaggedStatusQuerySearchesThePreviousDate() throws IOException {
     IdentityTable.assertOutputs(
         """

@@ -2,6 +2,7 @@ package dev.orderpipe.cli.gateway;
 
 import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.gateway.auth.AccountSet;
+import dev.orderpipe.gateway.auth.ClientOption;
 import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.auth.Permissions;
 import dev.orderpipe.gateway.auth.Privilege;
@@ -75,6 +76,16 @@ public final class AddClientCommand implements Callable<Integer> {
       description = "Permit setting reference prices, which apply to all accounts.")
   private boolean allowReferencePrices;
 
+  @Option(
+      names = "--drop-copy",
+      description = "Report all orders of those accounts to this client, which may only query.")
+  private boolean dropCopy;
+
+  @Option(
+      names = "--cancel-on-disconnect",
+      description = "Cancel its day and IOC orders when its FIX connection ends.")
+  private boolean cancelOnDisconnect;
+
   @Override
   public Integer call() throws IOException {
     Path path = Cluster.open(directory.getDirectory()).directory().path();
@@ -82,12 +93,20 @@ public final class AddClientCommand implements Callable<Integer> {
       Permissions permissions =
           new Permissions(
               AccountSet.parse(accounts),
-              Stream.of(Privilege.values()).filter(this::isAllowed).collect(Collectors.toSet()));
+              Stream.of(Privilege.values()).filter(this::isAllowed).collect(Collectors.toSet()),
+              Stream.of(ClientOption.values()).filter(this::isEnabled).collect(Collectors.toSet()));
       spec.commandLine().getOut().println(new ClientRegistry(path).addClient(name, permissions));
       return 0;
     } catch (IllegalArgumentException e) {
       throw CommandException.forBadInput(e);
     }
+  }
+
+  private boolean isEnabled(ClientOption option) {
+    return switch (option) {
+      case DROP_COPY -> dropCopy;
+      case CANCEL_ON_DISCONNECT -> cancelOnDisconnect;
+    };
   }
 
   private boolean isAllowed(Privilege privilege) {

@@ -9,6 +9,7 @@ import dev.orderpipe.gateway.GatewayServer.FixSettings;
 import dev.orderpipe.gateway.GatewayServer.FrontEnds;
 import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
+import dev.orderpipe.gateway.fix.store.StoreDirectory;
 import dev.orderpipe.gateway.fix.warmup.FixWarmUp;
 import dev.orderpipe.gateway.http.HttpWarmUp;
 import dev.orderpipe.supervisor.GatewayLock;
@@ -74,17 +75,15 @@ public final class GatewayCommand implements Callable<Integer> {
     ClusterAccess access = readAccess();
     PublicFiles.revokeAccess(directory.getDirectory());
     ClientRegistry clients = readClients();
+
     FieldPolicy policy = createFieldPolicy(access);
-    FixSettings fix =
-        endpoints.fix() == null
-            ? null
-            : new FixSettings(
-                endpoints.fix(),
-                policy,
-                storeOptions.openStores(directory.getDirectory().path(), gatewayId));
-    var frontEnds = new FrontEnds(fix, endpoints.http(), endpoints.metrics(), clients);
+    FixSettings fix = endpoints.fix() == null ? null : new FixSettings(endpoints.fix(), policy);
+    StoreDirectory stores =
+        storeOptions.openStores(
+            directory.getDirectory().path(), gatewayId, /* servesFix= */ fix != null);
+    var frontEnds = new FrontEnds(fix, endpoints.http(), endpoints.metrics(), clients, stores);
     CompletableFuture<Void> completion = new CompletableFuture<>();
-    try (Closeable _ = fix == null ? null : fix.stores();
+    try (stores;
         Closeable _ = lockClients();
         GatewayServer server = new GatewayServer()) {
       if (warmUpSeconds > 0) {

@@ -37,6 +37,7 @@ public final class SimulatedFixClient implements Agent {
   private static final int MAX_CLOCK_ERROR_SECONDS = 10 * 86_400;
   private static final int CL_ORD_ID = 11;
   private static final int ORDER_ID = 37;
+  private static final int TEXT = 58;
   private static final int EXEC_TYPE = 150;
   private static final int BUSINESS_REJECT_REF_ID = 379;
 
@@ -112,9 +113,13 @@ public final class SimulatedFixClient implements Agent {
 
   private void checkReports(Connection connection) {
     for (Map<Integer, String> report : connection.gateway.pollMessages()) {
+      String id = report.getOrDefault(CL_ORD_ID, report.get(BUSINESS_REJECT_REF_ID));
+      // A final report must follow a pending one.
+      boolean isPending =
+          report.containsKey(EXEC_TYPE)
+              && report.getOrDefault(TEXT, "").matches("(refused|unknown): .*");
       FixChecker.Attempt attempt =
-          connection.attemptsById.remove(
-              report.getOrDefault(CL_ORD_ID, report.get(BUSINESS_REJECT_REF_ID)));
+          isPending ? connection.attemptsById.get(id) : connection.attemptsById.remove(id);
       if (attempt == null) {
         throw new CheckFailure(SimulatedFixClient.class, report + " answers no attempt");
       }

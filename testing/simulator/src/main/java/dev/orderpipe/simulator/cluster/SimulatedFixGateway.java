@@ -8,12 +8,15 @@ import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.auth.ClientReloader;
 import dev.orderpipe.gateway.dispatch.Dispatcher;
 import dev.orderpipe.gateway.dispatch.RequestQuota;
+import dev.orderpipe.gateway.events.OrderEvents;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
 import dev.orderpipe.gateway.fix.order.OrderApplication;
 import dev.orderpipe.gateway.fix.session.SessionContext;
+import dev.orderpipe.gateway.fix.store.RequestJournal;
 import dev.orderpipe.gateway.fix.store.SessionStore;
 import dev.orderpipe.gateway.monitoring.GatewayMetrics;
 import dev.orderpipe.gateway.net.Protocol;
+import dev.orderpipe.io.Agent;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulator.check.CheckFailure;
 import dev.orderpipe.simulator.check.FixMessage;
@@ -52,7 +55,15 @@ final class SimulatedFixGateway implements Protocol.Peer {
     this.process = process;
     Dispatcher dispatcher = new Dispatcher(process, access, settings);
     OrderApplication application =
-        new OrderApplication(dispatcher, new FieldPolicy("USD", Set.of()));
+        new OrderApplication(
+            new OrderApplication.Context(
+                dispatcher,
+                OrderEvents.createUnconnected(process.getClock()),
+                access.principal(),
+                new FieldPolicy("USD", Set.of()),
+                _ -> RequestJournal.NONE,
+                process.getClock(),
+                process::wakeUp));
     connection =
         new SessionContext(
                 process.getClock(),
@@ -68,7 +79,18 @@ final class SimulatedFixGateway implements Protocol.Peer {
                 Runnable::run,
                 application)
             .createConnection(this);
-    process.start(dispatcher);
+    process.start(
+        new Agent() {
+          @Override
+          public int doWork(long nowNs) {
+            return dispatcher.doWork(nowNs) + application.doWork(nowNs);
+          }
+
+          @Override
+          public long getNextDeadlineNs() {
+            return Math.min(dispatcher.getNextDeadlineNs(), application.getNextDeadlineNs());
+          }
+        });
     sendFields('A', "98=0|108=999|141=Y|554=" + password);
     if (!"A".equals(pollMessages().getFirst().get(35))) {
       throw new CheckFailure(SimulatedFixGateway.class, "the Logon was refused");

@@ -2,6 +2,8 @@ package dev.orderpipe.gateway.fix.codec;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.orderpipe.protocol.TextField;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -49,6 +51,13 @@ public final class FieldValue implements CharSequence {
     return this;
   }
 
+  public FieldValue appendText(TextField text) {
+    reserveBytes(text.getLength());
+    text.getBuffer().getBytes(text.getOffset(), bytes, end, text.getLength());
+    end += text.getLength();
+    return this;
+  }
+
   public FieldValue appendCharacter(char character) {
     reserveBytes(1);
     bytes[end++] = (byte) character;
@@ -77,6 +86,21 @@ public final class FieldValue implements CharSequence {
       isEqual = charAt(index) == text.charAt(index);
     }
     return isEqual;
+  }
+
+  public boolean contentEquals(TextField text) {
+    return Arrays.equals(
+        bytes,
+        start,
+        end,
+        text.getBuffer().byteArray(),
+        text.getOffset(),
+        text.getOffset() + text.getLength());
+  }
+
+  /** Returns a view of the bytes, which is valid until they change. */
+  public ByteBuffer toBuffer() {
+    return ByteBuffer.wrap(bytes, start, length());
   }
 
   /** Returns the decimal number between the two indexes, or -1 if there is none. */

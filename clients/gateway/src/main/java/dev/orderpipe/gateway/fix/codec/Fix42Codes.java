@@ -39,9 +39,13 @@ final class Fix42Codes {
     return tag == FIX44Tags.Side && value > '9' ? SideValues.Undisclosed : value;
   }
 
-  /** Returns "status" or "new". */
+  /** Returns "status", "cancel" or "new". */
   static char getTransactionType(char execType) {
-    return execType == ExecTypeValues.OrderStatus ? '3' : '0';
+    return switch (execType) {
+      case ExecTypeValues.OrderStatus -> '3';
+      case ExecTypeValues.TradeCancel -> '1';
+      default -> '0';
+    };
   }
 
   /** In FIX 4.2, a replace gives an order without fills the status Replaced. */
@@ -51,10 +55,13 @@ final class Fix42Codes {
         : orderStatus;
   }
 
-  /** FIX 4.2 describes a status report and a trade by the order's status. */
+  /** FIX 4.2 describes a status report and a bust by the order's status. */
   static char convertExecType(char execType, char orderStatus) {
-    return execType == ExecTypeValues.OrderStatus || execType == ExecTypeValues.Trade
-        ? orderStatus
-        : execType;
+    return switch (execType) {
+      case ExecTypeValues.OrderStatus, ExecTypeValues.TradeCancel -> orderStatus;
+      case ExecTypeValues.Trade ->
+          orderStatus == OrdStatusValues.Filled ? orderStatus : OrdStatusValues.PartiallyFilled;
+      default -> execType;
+    };
   }
 }

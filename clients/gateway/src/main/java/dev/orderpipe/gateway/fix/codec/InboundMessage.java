@@ -28,6 +28,7 @@ public final class InboundMessage {
   /** The body, a delimiter that ends every search, and padding for the search's last word. */
   private final byte[] bytes = new byte[Endpoint.MAX_MESSAGE_BYTES + Long.BYTES];
 
+  private final FieldValue body = new FieldValue(bytes);
   private final int[] tags = new int[MAX_FIELD_COUNT];
   private final FieldValue[] values = new FieldValue[MAX_FIELD_COUNT];
   private final TimestampParser timestampParser = new TimestampParser();
@@ -70,6 +71,14 @@ public final class InboundMessage {
       index = (int) end + 1;
     }
     return fieldCount > 0 && tags[0] == FIX44Tags.MsgType && !values[0].isEmpty();
+  }
+
+  /**
+   * Replaces the content of {@code target} by the fields from MsgType(35) on, without the trailer.
+   */
+  public void copyBody(FieldValue target) {
+    body.end = values[fieldCount - 1].end + 1;
+    target.clear().appendText(body);
   }
 
   public FixVersion getVersion() {

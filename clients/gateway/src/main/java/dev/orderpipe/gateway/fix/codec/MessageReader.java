@@ -3,6 +3,7 @@ package dev.orderpipe.gateway.fix.codec;
 import static dev.orderpipe.gateway.fix.codec.Bytes.SOH;
 import static dev.orderpipe.gateway.net.Endpoint.MAX_MESSAGE_BYTES;
 
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,18 @@ public final class MessageReader {
     }
     message.setHeader(version, end - start);
     return message.tryParseBody(input, bodyStart, bodyLength) ? Status.COMPLETE : Status.GARBLED;
+  }
+
+  /** Reads the result of {@link InboundMessage#copyBody}, or throws {@link FieldException}. */
+  public InboundMessage parseBody(ByteBuffer body) {
+    try {
+      if (message.tryParseBody(body, body.position(), body.remaining())) {
+        return message;
+      }
+    } catch (FramingException _) {
+      // It has too many fields for a message that was received.
+    }
+    throw FieldException.forIncorrectFormat(FIX44Tags.MsgType, "the start of a list of fields");
   }
 
   private static boolean hasPrefix(ByteBuffer input, FixVersion version) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import dev.orderpipe.gateway.net.Endpoint;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -76,6 +77,18 @@ public final class MessageWriter {
     version = addressing.version;
     end = BODY_OFFSET;
     addCharacter(FIX44Tags.MsgType, type);
+    return addHeader(addressing, sequenceNumber);
+  }
+
+  /** For a {@code type} of two characters. */
+  public MessageWriter beginMessage(String type, Addressing addressing, long sequenceNumber) {
+    version = addressing.version;
+    end = BODY_OFFSET;
+    addText(FIX44Tags.MsgType, type);
+    return addHeader(addressing, sequenceNumber);
+  }
+
+  private MessageWriter addHeader(Addressing addressing, long sequenceNumber) {
     appendBytes(addressing.compIdFields, 0, addressing.compIdFields.length);
     return addNumber(FIX44Tags.MsgSeqNum, sequenceNumber)
         .addText(FIX44Tags.SendingTime, sendingTime);
@@ -109,6 +122,10 @@ public final class MessageWriter {
       bytes[end++] = SOH;
     }
     return this;
+  }
+
+  public MessageWriter addDecimal(int tag, BigDecimal number) {
+    return addText(tag, number.stripTrailingZeros().toPlainString());
   }
 
   public MessageWriter addCharacter(int tag, char value) {
@@ -153,7 +170,8 @@ public final class MessageWriter {
 
   /** Returns the MsgType(35) of {@code original}, an earlier result that starts at index 0. */
   public static char readType(ByteBuffer original) {
-    return (char) original.get(skipFields(original, 2) + "35=".length());
+    int index = skipFields(original, 2) + "35=".length();
+    return original.get(index + 1) == SOH ? (char) original.get(index) : InboundMessage.OTHER_TYPE;
   }
 
   /** Returns {@code original} with PossDupFlag(43), and its time as OrigSendingTime(122). */
@@ -168,7 +186,7 @@ public final class MessageWriter {
     return finishMessage();
   }
 
-  private boolean isFix42() {
+  public boolean isFix42() {
     return version == FixVersion.FIX_4_2;
   }
 

@@ -3,6 +3,7 @@ package dev.orderpipe.gateway.fix.codec;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The routing fields of a reply's header: those of its request, with the direction reversed. */
 public final class ReplyRoute {
@@ -36,6 +37,16 @@ public final class ReplyRoute {
     for (int index = 0; index < fields.size(); index++) {
       reply.addText(fields.get(index).tag, fields.get(index).value);
     }
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other || (other instanceof ReplyRoute route && fields.equals(route.fields));
+  }
+
+  @Override
+  public int hashCode() {
+    return fields.hashCode();
   }
 
   private boolean matchesRequest(InboundMessage request) {

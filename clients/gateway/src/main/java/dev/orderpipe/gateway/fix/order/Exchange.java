@@ -5,6 +5,8 @@ import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.gateway.dispatch.Pipeline;
+import dev.orderpipe.gateway.fix.codec.FieldValue;
+import dev.orderpipe.gateway.fix.codec.ReplyRoute;
 import dev.orderpipe.gateway.fix.session.PendingRequest;
 import dev.orderpipe.gateway.fix.session.SessionOutput;
 import dev.orderpipe.protocol.FieldRules;
@@ -36,8 +38,37 @@ final class Exchange {
     PREVIOUS_DATE
   }
 
+  private static final int MAX_ORDINARY_BODY_BYTES = 768;
+
   final FixRequest request = new FixRequest();
   final FixAnswer answer = new FixAnswer();
+
+  /** The message's fields, for a retry. */
+  final FieldValue savedBody = new FieldValue();
+
+  ReplyRoute route = ReplyRoute.NONE;
+
+  // The neighbours in ClientExchanges.
+  @Nullable Exchange previous;
+  @Nullable Exchange next;
+
+  /** The sequence number of the event that was reported instead of the answer, or 0. */
+  long reportedSequence;
+
+  /** Whether an earlier process may have stored the final report. */
+  boolean mayBeReported;
+
+  long holdDeadlineNs;
+
+  // These are set with the pending report.
+  long journalHandle;
+  long pendingSinceMicros;
+
+  /** Whether it has a pending report, and no attempt is in progress. */
+  boolean isWaiting;
+
+  /** Whether a further attempt may only repeat the decision of an order or a replace. */
+  boolean isExpired;
 
   private final Pipeline.Listener decisionListener = this::onDecision;
   private final Pipeline.Listener statusListener = this::onStatus;
@@ -47,6 +78,8 @@ final class Exchange {
   private final Request query;
 
   private final Consumer<Exchange> completionListener;
+  private final Consumer<Exchange> releaseListener;
+  private @Nullable ClientReports owner;
   private @Nullable PendingRequest pending;
   private @Nullable SessionOutput output;
 
@@ -59,27 +92,76 @@ final class Exchange {
   private @Nullable OrderState status;
   private StatusKey statusKey = StatusKey.ANY_DATE;
 
-  Exchange(Pipeline pipeline, Request query, Consumer<Exchange> completionListener) {
+  /**
+   * {@code completionListener} follows each attempt, and {@code releaseListener} the last report.
+   */
+  Exchange(
+      Pipeline pipeline,
+      Request query,
+      Consumer<Exchange> completionListener,
+      Consumer<Exchange> releaseListener) {
+    this.releaseListener = releaseListener;
     this.pipeline = pipeline;
     this.query = query;
     this.completionListener = completionListener;
   }
 
-  void reset(PendingRequest pending, SessionOutput output) {
+  /** {@code pending} is null for a request that an earlier process has received. */
+  void reset(ClientReports owner, @Nullable PendingRequest pending, ReplyRoute route) {
+    this.owner = owner;
     this.pending = pending;
-    this.output = output;
-    statusReason = null;
+    this.route = route;
+    output = owner.output;
+    reportedSequence = 0;
+    pendingSinceMicros = 0;
+    isExpired = false;
+
     answer.reset();
+    beginAttempt();
+  }
+
+  void beginAttempt() {
+    statusReason = null;
+    isWaiting = false;
+    holdDeadlineNs = Long.MAX_VALUE;
+    answer.beginAttempt();
+  }
+
+  boolean isPendingReported() {
+    return pendingSinceMicros != 0;
+  }
+
+  /** An event with the request's key belongs to another request if the answer is a conflict. */
+  boolean isReportedByEvent() {
+    return reportedSequence != 0 && (!answer.isDecision() || answer.sequence == reportedSequence);
+  }
+
+  /** Tells the session that the message has a stored report. */
+  void finishMessage() {
+    if (pending != null) {
+      pending.finish();
+      pending = null;
+    }
+  }
+
+  /** Follows the final report. */
+  void release() {
+    isWaiting = false;
+    releaseListener.accept(this);
+  }
+
+  boolean hasOrdinaryLength() {
+    return request.hasOrdinaryLength() && savedBody.getCapacity() <= MAX_ORDINARY_BODY_BYTES;
   }
 
   /** Keeps an idle exchange from retaining a closed session's buffers. */
   void clearSession() {
-    pending = null;
+    owner = null;
     output = null;
   }
 
-  PendingRequest getPending() {
-    return Objects.requireNonNull(pending);
+  ClientReports getOwner() {
+    return Objects.requireNonNull(owner);
   }
 
   SessionOutput getOutput() {
@@ -101,6 +183,7 @@ final class Exchange {
       finishUndecided(isAhead ? Reason.DAY_NOT_STARTED : Reason.DAY_EXPIRED);
     } else if (answer.error != null) {
       queryDecision(this::onLookupAfterError);
+
     } else if (request.isResendWithoutAccount()) {
       queryDecision(this::onLookupWithoutAccount);
     } else {
@@ -115,6 +198,9 @@ final class Exchange {
 
   private void submitContent(Request content) {
     content.setTradingDay(request.tradingDay).setPossibleResend(request.isMarkedAsResend);
+    if (isExpired && request.type.setsTerms()) {
+      content.setExpired();
+    }
     if (trySubmit(content, decisionListener)
         && request.isMarkedAsResend
         && request.type != RequestType.MASS_CANCEL) {
@@ -141,8 +227,9 @@ final class Exchange {
 
   private void onDecision(Result result) {
     outstandingCount--;
-    answer.wasTransmitted = result.getOutcome() != Outcome.REFUSED;
-    answer.mayBeLogged = Pipeline.mayBeLogged(result.getReason());
+    answer.recordPosition(result);
+    answer.wasTransmitted |= result.getOutcome() != Outcome.REFUSED;
+    answer.mayBeLogged |= Pipeline.mayBeLogged(result.getReason());
     answer.setResult(result);
     answer.historyId = pipeline.getHistoryId(result);
     if (request.type.changesOrder() && answer.isAccepted() && !answer.isDuplicate) {
@@ -180,6 +267,7 @@ final class Exchange {
 
   private void onStatus(Result result) {
     outstandingCount--;
+    answer.recordPosition(result);
     OrderState order = result.getOrderState();
     // An earlier release's orders are undated, and the cluster does not know which days had any.
     boolean hasDayNumber = request.orderId.hasDayNumber();

@@ -117,6 +117,9 @@ public final class FieldPolicy {
       if (belongsToType(tag, type) || uncheckedTags.contains(tag)) {
         continue;
       }
+      if (type != RequestType.MASS_CANCEL && OptionFields.tryCheckField(tag, message)) {
+        continue;
+      }
       String neutralValue = neutralValues.get(tag);
       if (neutralValue == null) {
         throw new UnsupportedFieldException(tag);

@@ -3,16 +3,25 @@ package dev.orderpipe.gateway.fix.order;
 import dev.orderpipe.client.OrderState;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.protocol.Outcome;
+import dev.orderpipe.protocol.Prices;
+import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.Reason;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
 
 /** What is known so far about one request, and finally its report's content. Reusable. */
 final class FixAnswer {
+  private static final int PRICE_DECIMALS = 6;
+
   /** Why the gateway rejects the request by itself. The decision's fields are then unused. */
   @Nullable RuntimeException error;
 
   /** Why the request has no decision. It takes precedence over all other fields. */
   @Nullable String pendingText;
+
+  /** The cause of {@link #pendingText}, unless that {@link #isInconclusive}. */
+  @Nullable Reason undecidedReason;
 
   /** Whether {@link #pendingText} explains an {@link #error}, which a resend would get too. */
   boolean isInconclusive;
@@ -21,6 +30,14 @@ final class FixAnswer {
   int partition;
   long sequence;
   boolean isDuplicate;
+
+  /** The position of the last result, which may be that of a query. The number is 0 without one. */
+  int lastPartition;
+
+  long lastSequence;
+
+  /** See {@link Result#wasOrderUnchanged}. */
+  boolean wasOrderUnchanged;
 
   /** A restore or a promotion reuses sequence numbers, but with another history ID. */
   long historyId;
@@ -54,8 +71,12 @@ final class FixAnswer {
   /** Whether the audit has, or may have, the request's own row. */
   boolean mayBeLogged;
 
-  void reset() {
-    mayBeLogged = false;
+  /** Keeps what tells of earlier attempts: {@link #wasTransmitted} and {@link #mayBeLogged}. */
+  void beginAttempt() {
+    undecidedReason = null;
+    sequence = 0;
+    lastSequence = 0;
+    wasOrderUnchanged = false;
     error = null;
     pendingText = null;
     isInconclusive = false;
@@ -68,7 +89,19 @@ final class FixAnswer {
     isStatusUnknown = false;
     isNamedByReplace = false;
     isOrderExpired = false;
+  }
+
+  void reset() {
+    beginAttempt();
     wasTransmitted = false;
+    mayBeLogged = false;
+  }
+
+  void recordPosition(Result result) {
+    if (result.getOutcome().isDecision()) {
+      lastPartition = result.getPartition();
+      lastSequence = result.getSequence();
+    }
   }
 
   void setResult(Result result) {
@@ -86,6 +119,7 @@ final class FixAnswer {
   /** {@code result} is the first acceptance of a cancel or a replace. */
   void setChangedOrder(Result result) {
     orderDay = result.getOrderDay();
+    wasOrderUnchanged = result.wasOrderUnchanged();
     isNamedByReplace = result.isNamedByReplace();
     openQuantity = result.getPackedOpenQuantity();
     price = result.getPackedPrice();
@@ -103,6 +137,29 @@ final class FixAnswer {
     price = order.packedPrice();
   }
 
+  /**
+   * Sets {@link #order} to {@code closedOrder} with these totals, unless they have no packed form.
+   */
+  void setFillTotals(OrderState closedOrder, BigDecimal quantity, BigDecimal value) {
+    try {
+      long packedValue = Prices.fromDecimal(value.setScale(PRICE_DECIMALS, RoundingMode.UP));
+      setOrder(
+          new OrderState(
+              closedOrder.status(),
+              closedOrder.sequence(),
+              closedOrder.orderDay(),
+              closedOrder.decision(),
+              null,
+              null,
+              0,
+              0,
+              Quantities.fromDecimal(quantity),
+              packedValue));
+    } catch (IllegalArgumentException _) {
+      // The report says that the totals are not stored.
+    }
+  }
+
   void setUnnamedOrder() {
     isStatusUnknown = true;
     filledQuantity = Result.NOT_STORED;
@@ -113,9 +170,10 @@ final class FixAnswer {
     filledQuantity = Result.NOT_STORED;
   }
 
-  /** A refusal is pending too, because an earlier attempt may have been accepted. */
+  /** A refusal is no decision either, because an earlier attempt may have been accepted. */
   void setUndecided(Reason cause) {
     pendingText = (wasTransmitted ? Outcome.UNKNOWN : cause.outcome()) + ": " + cause;
+    undecidedReason = cause;
     isInconclusive = false;
     error = null;
   }
@@ -123,8 +181,14 @@ final class FixAnswer {
   /** Withdraws the rejection for {@link #error}, which another attempt need not have had. */
   void setInconclusive() {
     isInconclusive = true;
+    undecidedReason = null;
     pendingText =
         getRejectionText() + ". This is no decision: another attempt may have been accepted";
+  }
+
+  /** Returns whether the report is that of the cluster's decision. */
+  boolean isDecision() {
+    return error == null && pendingText == null;
   }
 
   boolean isAccepted() {

@@ -8,8 +8,11 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.TimeInForceValues;
 import dev.orderpipe.gateway.auth.PermissionException;
+import dev.orderpipe.protocol.OrderStatus;
+import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.protocol.record.TimeInForce;
+import org.jspecify.annotations.Nullable;
 
 /** Maps the pipeline's reasons and statuses to FIX codes. Text(58) has the exact reason. */
 final class FixCodes {
@@ -50,7 +53,11 @@ final class FixCodes {
     if (answer.order == null) {
       return answer.isStatusUnknown ? OrdStatusValues.PendingNew : OrdStatusValues.Rejected;
     }
-    return switch (answer.order.status()) {
+    return getOrderStatus(answer.order.status());
+  }
+
+  static char getOrderStatus(OrderStatus status) {
+    return switch (status) {
       case OPEN -> OrdStatusValues.New;
       case PARTIALLY_FILLED -> OrdStatusValues.PartiallyFilled;
       case FILLED -> OrdStatusValues.Filled;
@@ -76,7 +83,11 @@ final class FixCodes {
           ? OrdRejReasonValues.UnsupportedOrderCharacteristic
           : OrdRejReasonValues.Other;
     }
-    return switch (answer.reason) {
+    return getOrderRejectReason(answer.reason);
+  }
+
+  static int getOrderRejectReason(Reason reason) {
+    return switch (reason) {
       case INSUFFICIENT_FUNDS,
           OVERFLOW,
           QUANTITY_LIMIT,
@@ -95,6 +106,7 @@ final class FixCodes {
       case ID_CONFLICT, ID_IN_USE, POSSIBLE_DUPLICATE, DUPLICATE_ORDER ->
           OrdRejReasonValues.DuplicateOrder;
       case DAY_CLOSED -> OrdRejReasonValues.TooLateToEnter;
+      case REQUEST_EXPIRED -> OrdRejReasonValues.StaleOrder;
       default -> OrdRejReasonValues.Other;
     };
   }
@@ -124,7 +136,11 @@ final class FixCodes {
     if (answer.pendingText != null && !answer.isInconclusive) {
       return BusinessRejectReasonValues.ApplicationNotAvailable;
     }
-    return answer.error instanceof PermissionException
+    return getBusinessRejectReason(answer.error);
+  }
+
+  static int getBusinessRejectReason(@Nullable RuntimeException error) {
+    return error instanceof PermissionException
         ? BusinessRejectReasonValues.NotAuthorized
         : BusinessRejectReasonValues.Other;
   }

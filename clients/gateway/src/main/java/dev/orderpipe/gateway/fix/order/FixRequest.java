@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class FixRequest {
 
   private static final int MAX_ORDINARY_CHARACTERS = 768;
-  private static final String FIX_SIDES = "123456789ABCDEFG";
+  static final String FIX_SIDES = "123456789ABCDEFG";
   private static final String FIX_MASS_CANCEL_TYPES = "1234567";
 
   // The received texts. An absent field is empty.
@@ -41,6 +41,7 @@ final class FixRequest {
   char side;
   char massCancelType;
   boolean isMarkedAsResend;
+  boolean isPossibleDuplicate;
 
   /** TransactTime(60) in microseconds since the epoch, or 0 for a status request. */
   long transactMicros;
@@ -62,8 +63,8 @@ final class FixRequest {
     account = 0;
     hasContent = false;
     sequenceNumber = message.getUnsignedLong(FIX44Tags.MsgSeqNum);
-    isMarkedAsResend =
-        message.getFlag(FIX44Tags.PossResend) || message.getFlag(FIX44Tags.PossDupFlag);
+    isPossibleDuplicate = message.getFlag(FIX44Tags.PossDupFlag);
+    isMarkedAsResend = message.getFlag(FIX44Tags.PossResend) || isPossibleDuplicate;
     boolean isQuery = type == RequestType.STATUS_QUERY;
     transactMicros = isQuery ? 0 : message.getEpochMicros(FIX44Tags.TransactTime);
     copyText(isQuery ? message.findValue(FIX44Tags.OrdStatusReqID) : null, statusRequestId);
@@ -92,6 +93,9 @@ final class FixRequest {
    */
   void parseContent(InboundMessage message, Client client, FieldPolicy policy, Request content) {
     clientName = client.name();
+    if (type != RequestType.STATUS_QUERY) {
+      client.permissions().checkMaySubmit();
+    }
     account = parseAccount(client.permissions());
     try {
       parseValues(content);

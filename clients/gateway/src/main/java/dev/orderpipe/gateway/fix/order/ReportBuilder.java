@@ -7,7 +7,7 @@ import dev.orderpipe.client.OrderState;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.gateway.fix.codec.FieldValue;
 import dev.orderpipe.gateway.fix.codec.MessageWriter;
-import dev.orderpipe.gateway.fix.session.PendingRequest;
+import dev.orderpipe.gateway.fix.codec.ReplyRoute;
 import dev.orderpipe.gateway.fix.session.SessionOutput;
 import dev.orderpipe.protocol.Money;
 import dev.orderpipe.protocol.Prices;
@@ -24,29 +24,26 @@ final class ReportBuilder {
   private static final int AVERAGE_PRICE_DECIMALS = 8;
 
   /** What FIX 4.4 prescribes where the required Symbol(55) has no value. */
-  private static final String NO_SYMBOL = "[N/A]";
+  static final String NO_SYMBOL = "[N/A]";
 
   private final FieldValue scratchText = new FieldValue();
 
   /** FIX requires the quantities, so Text(58) names those whose 0 is only a placeholder. */
   private final FieldValue placeholderNames = new FieldValue();
 
-  /** The text of {@link #suffixHistoryId}, or empty before the first decision. */
-  private final FieldValue execIdSuffix = new FieldValue();
-
-  private long suffixHistoryId;
+  private final ExecIds execIds = new ExecIds();
 
   private @Nullable SessionOutput output;
-  private @Nullable PendingRequest pending;
+  private ReplyRoute route = ReplyRoute.NONE;
   private @Nullable MessageWriter message;
 
-  void setRequest(PendingRequest pending, SessionOutput output) {
+  void setDestination(ReplyRoute route, SessionOutput output) {
     this.output = output;
-    this.pending = pending;
+    this.route = route;
   }
 
   void beginReport(char type, boolean isRepeated) {
-    message = Objects.requireNonNull(output).beginReport(type, Objects.requireNonNull(pending));
+    message = Objects.requireNonNull(output).beginReport(type, route);
     placeholderNames.clear();
     if (isRepeated) {
       getFields().addFlag(FIX44Tags.PossResend);
@@ -90,20 +87,12 @@ final class ReportBuilder {
 
   void addExecId(FixAnswer answer) {
     scratchText.clear();
-    boolean isDecision = answer.error == null && answer.pendingText == null;
-    if (isDecision && (execIdSuffix.isEmpty() || answer.historyId != suffixHistoryId)) {
-      suffixHistoryId = answer.historyId;
-      execIdSuffix.clear().appendText("-%016x".formatted(suffixHistoryId));
-    }
     getFields()
         .addText(
             FIX44Tags.ExecID,
-            isDecision
-                ? scratchText
-                    .appendNumber(answer.partition)
-                    .appendCharacter('-')
-                    .appendNumber(answer.sequence)
-                    .appendText(execIdSuffix)
+            answer.isDecision()
+                ? execIds.appendExecId(
+                    scratchText, answer.partition, answer.sequence, answer.historyId, 0)
                 : scratchText.appendText(UUID.randomUUID().toString()));
   }
 
@@ -235,7 +224,7 @@ final class ReportBuilder {
   }
 
   private void addDecimal(int tag, BigDecimal number) {
-    getFields().addText(tag, number.stripTrailingZeros().toPlainString());
+    getFields().addDecimal(tag, number);
   }
 
   /** Adds Text(58), after the quantities. {@code cause} may be empty. */

@@ -1,6 +1,5 @@
 package dev.orderpipe.gateway.fix.order;
 
-import com.paritytrading.philadelphia.fix44.FIX44Enumerations.BusinessRejectReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.CxlRejResponseToValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassCancelResponseValues;
@@ -10,8 +9,7 @@ import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import dev.orderpipe.client.OrderState;
 import dev.orderpipe.gateway.fix.codec.FieldValue;
-import dev.orderpipe.gateway.fix.codec.InboundMessage;
-import dev.orderpipe.gateway.fix.session.PendingRequest;
+import dev.orderpipe.gateway.fix.codec.ReplyRoute;
 import dev.orderpipe.gateway.fix.session.SessionOutput;
 import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Prices;
@@ -21,27 +19,48 @@ import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the one message that answers a request. */
+/** Sends the answers to requests. */
 final class ReportWriter {
+  /** What a BusinessMessageReject repeats of its request. {@code id} may be empty. */
+  record Reference(long sequenceNumber, String messageType, String id) {}
+
   private static final FieldValue ZERO = new FieldValue().appendNumber(0);
 
   private final ReportBuilder report = new ReportBuilder();
 
-  void sendUnsupportedType(InboundMessage message, PendingRequest pending, SessionOutput output) {
-    report.setRequest(pending, output);
-    buildBusinessReject(
-        message.getUnsignedLong(FIX44Tags.MsgSeqNum),
-        message.getTypeText().toString(),
-        BusinessRejectReasonValues.UnsupportedMessageType);
-    report.getFields().addText(FIX44Tags.Text, "unsupported MsgType(35); supported: D, F, G, H, q");
+  void sendBusinessReject(
+      Reference request, int reason, String cause, ReplyRoute route, SessionOutput output) {
+    report.setDestination(route, output);
+    buildBusinessReject(request.sequenceNumber, request.messageType, reason);
+    report
+        .getFields()
+        .addText(FIX44Tags.BusinessRejectRefID, request.id)
+        .addText(FIX44Tags.Text, cause);
     output.sendMessage();
   }
 
-  void sendReport(
-      FixRequest request, FixAnswer answer, PendingRequest pending, SessionOutput output) {
-    report.setRequest(pending, output);
+  /** For an order, a cancel or a replace that has no decision yet. */
+  void sendPendingReport(
+      FixRequest request, FixAnswer answer, ReplyRoute route, SessionOutput output) {
+    report.setDestination(route, output);
+    char status =
+        request.type == RequestType.ORDER
+            ? OrdStatusValues.PendingNew
+            : OrdStatusValues.PendingCancel;
+    buildExecutionReport(
+        request,
+        answer,
+        request.type == RequestType.REPLACE ? OrdStatusValues.PendingReplace : status,
+        ZERO);
+    report.addExplanation(Objects.requireNonNull(answer.pendingText));
+    output.sendMessage();
+  }
+
+  /** Sends the last report of {@code request}. */
+  void sendReport(FixRequest request, FixAnswer answer, ReplyRoute route, SessionOutput output) {
+    report.setDestination(route, output);
     if (answer.pendingText != null) {
-      buildPendingReport(request, answer);
+      buildRequestReject(request, answer);
       report.addExplanation(answer.pendingText);
     } else if (answer.isRejected()) {
       buildRejection(request, answer);
@@ -156,19 +175,6 @@ final class ReportWriter {
     }
   }
 
-  private void buildPendingReport(FixRequest request, FixAnswer answer) {
-    if (answer.isInconclusive) {
-      buildRequestReject(request, answer);
-      return;
-    }
-    switch (request.type) {
-      case ORDER -> buildExecutionReport(request, answer, OrdStatusValues.PendingNew, ZERO);
-      case CANCEL -> buildExecutionReport(request, answer, OrdStatusValues.PendingCancel, ZERO);
-      case REPLACE -> buildExecutionReport(request, answer, OrdStatusValues.PendingReplace, ZERO);
-      case MASS_CANCEL, STATUS_QUERY -> buildRequestReject(request, answer);
-    }
-  }
-
   /** ExecType and OrdStatus have the same code for every {@code status} that is used here. */
   private void buildExecutionReport(
       FixRequest request, FixAnswer answer, char status, FieldValue openQuantity) {
@@ -245,8 +251,8 @@ final class ReportWriter {
     }
     if (request.type != RequestType.STATUS_QUERY) {
       boolean isPending = answer.reason == Reason.PENDING && !isSuperseded(request, answer);
-      if (request.type == RequestType.REPLACE && !request.timeInForce.isEmpty()) {
-        return (isPending ? "pending; " : "") + "the order keeps its TimeInForce(59)";
+      if (request.type == RequestType.REPLACE) {
+        return describeReplace(request, isPending);
       }
       return isPending ? "pending" : "";
     }
@@ -254,6 +260,13 @@ final class ReportWriter {
       return Reason.NOT_FOUND.toString();
     }
     return answer.order.status() == OrderStatus.REJECTED ? answer.order.decision().toString() : "";
+  }
+
+  static String describeReplace(FixRequest request, boolean isPending) {
+    if (request.timeInForce.isEmpty()) {
+      return isPending ? "pending" : "";
+    }
+    return (isPending ? "pending; " : "") + "the order keeps its TimeInForce(59)";
   }
 
   private void beginOrderReport(char type, FixRequest request, FixAnswer answer) {

@@ -8,6 +8,7 @@ import dev.orderpipe.gateway.fix.codec.FieldValue;
 import dev.orderpipe.gateway.fix.codec.FixVersion;
 import dev.orderpipe.gateway.fix.codec.InboundMessage;
 import dev.orderpipe.gateway.fix.codec.MessageWriter.Addressing;
+import dev.orderpipe.gateway.fix.codec.ReplyRoute;
 import dev.orderpipe.gateway.fix.store.SessionStore;
 import dev.orderpipe.gateway.monitoring.ClientMetrics.Metric;
 import java.util.Objects;
@@ -31,6 +32,7 @@ final class PendingLogon {
   private final SessionContext context;
   private final Transmitter transmitter;
   private final FixVersion version;
+  private final ReplyRoute route;
   private final long sequenceNumber;
   private final long heartbeatSeconds;
   private final boolean requestsReset;
@@ -46,6 +48,7 @@ final class PendingLogon {
     String name = logon.getValue(FIX44Tags.SenderCompID).toString();
     transmitter.setRefusalAddressing(new Addressing(version, SessionContext.GATEWAY_COMP_ID, name));
     checkFixedFields(logon);
+    route = ReplyRoute.readRoute(logon, ReplyRoute.NONE);
     requestsReset = logon.getFlag(FIX44Tags.ResetSeqNumFlag);
     sequenceNumber = logon.getUnsignedLong(FIX44Tags.MsgSeqNum);
     checkField(
@@ -120,6 +123,7 @@ final class PendingLogon {
     state.output.sendLogon(heartbeatSeconds, requestsReset);
     Session session = new Session(context, state, transmitter, client, heartbeatSeconds);
     session.onLogon(sequenceNumber);
+    context.application.onLogon(client, route, state.output, isNew);
     return session;
   }
 
@@ -142,7 +146,12 @@ final class PendingLogon {
         .clients
         .getRegistry()
         .authenticateClient(name, password)
-        .map(client -> new Authentication(client, context.loadStore(name)));
+        .map(
+            client -> {
+              SessionStore store = context.loadStore(name);
+              context.application.prepareClient(client);
+              return new Authentication(client, store);
+            });
   }
 
   /** FIX 4.2 defines no Password(554), and uses RawData(96) for it. */

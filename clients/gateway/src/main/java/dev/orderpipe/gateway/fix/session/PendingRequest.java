@@ -13,10 +13,18 @@ public final class PendingRequest {
   @Nullable PendingRequest next;
   ReplyRoute route = ReplyRoute.NONE;
   long sequenceNumber;
+
+  /** The number of the session's first message after this one's arrival. */
+  long outboundNumber;
+
   int quotaUnits;
   int partition;
 
   PendingRequest() {}
+
+  public ReplyRoute getRoute() {
+    return route;
+  }
 
   /** Takes a part of the gateway's quota. On false, the request must be refused as overloaded. */
   public boolean tryAdmit(int targetPartition) {

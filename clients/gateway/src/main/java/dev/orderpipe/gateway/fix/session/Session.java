@@ -205,8 +205,14 @@ final class Session {
       registry
           .findLatestVersion(client)
           .ifPresentOrElse(
-              latest -> client = latest,
-              () -> transmitter.logOut("this client's password has been revoked"));
+              this::setClient, () -> transmitter.logOut("this client's password has been revoked"));
+    }
+  }
+
+  private void setClient(Client latest) {
+    if (!latest.equals(client)) {
+      client = latest;
+      context.application.onClientChange(latest);
     }
   }
 

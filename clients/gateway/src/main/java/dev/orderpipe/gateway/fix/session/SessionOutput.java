@@ -26,6 +26,11 @@ public final class SessionOutput {
   /** The connection that sends the stored messages, if there is one. */
   @Nullable Transmitter transmitter;
 
+  /**
+   * The {@link PendingRequest#outboundNumber} of the oldest unfinished request, if there is one.
+   */
+  long firstUnansweredNumber = Long.MAX_VALUE;
+
   private final SessionContext context;
   private boolean isClosed;
 
@@ -38,10 +43,31 @@ public final class SessionOutput {
   }
 
   /** Returns a message to which the caller adds fields, and then calls {@link #sendMessage}. */
-  public MessageWriter beginReport(char type, PendingRequest request) {
+  public MessageWriter beginReport(char type, ReplyRoute route) {
     MessageWriter report = beginMessage(type);
-    request.route.addFields(report);
+    route.addFields(report);
     return report;
+  }
+
+  public MessageWriter beginReport(String type, ReplyRoute route) {
+    context.updateSendingTime();
+    MessageWriter report = context.writer.beginMessage(type, addressing, store.getNextNumber());
+    route.addFields(report);
+    return report;
+  }
+
+  public SessionStore getStore() {
+    return store;
+  }
+
+  /** Returns a number before which no message answers an unfinished request. */
+  public long getFirstUnansweredNumber() {
+    return Math.min(firstUnansweredNumber, store.getNextNumber());
+  }
+
+  /** Returns whether a report that can wait should, because the client has much to read. */
+  public boolean hasBacklog() {
+    return transmitter != null && transmitter.getUnsentBytes() > store.getMaxBytes() / 8;
   }
 
   public void sendMessage() {
@@ -107,7 +133,7 @@ public final class SessionOutput {
   }
 
   /** Unlike a session-level message, News reaches the client's application. */
-  void sendNews(String headline, String text) {
+  public void sendNews(String headline, String text) {
     MessageWriter news = beginMessage(FIX44MsgTypes.News);
     news.addText(FIX44Tags.Headline, headline);
     news.addNumber(FIX44Tags.NoLinesOfText, 1);

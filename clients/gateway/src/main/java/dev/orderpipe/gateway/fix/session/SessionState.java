@@ -69,6 +69,7 @@ final class SessionState {
   void restartInboundSequence() {
     for (PendingRequest request = firstRequest; request != null; request = request.next) {
       request.sequenceNumber = 2;
+      request.outboundNumber = 1;
     }
     setExpectedNumber(2);
   }
@@ -85,6 +86,7 @@ final class SessionState {
     request.owner = this;
     request.route = lastRoute;
     request.sequenceNumber = expectedNumber;
+    request.outboundNumber = output.store.getNextNumber();
     request.quotaUnits = RequestQuota.computeUnits(message.getByteCount());
     request.partition = PendingRequest.NOT_ADMITTED;
     request.previous = lastRequest;
@@ -140,6 +142,8 @@ final class SessionState {
   }
 
   private void storeInboundNumber() {
+    output.firstUnansweredNumber =
+        firstRequest == null ? Long.MAX_VALUE : firstRequest.outboundNumber;
     if (!output.isClosed()) {
       output.store.setNextInboundNumber(
           firstRequest == null ? expectedNumber : firstRequest.sequenceNumber);

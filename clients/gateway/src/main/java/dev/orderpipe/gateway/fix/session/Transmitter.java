@@ -134,6 +134,10 @@ final class Transmitter {
     peer.resumeProtocol();
   }
 
+  long getUnsentBytes() {
+    return unsentBytes;
+  }
+
   long getLastSendNs() {
     return lastSendNs;
   }
@@ -176,6 +180,7 @@ final class Transmitter {
       log.logEvent(logName, "disconnected: " + cause);
       if (session != null) {
         session.output.metrics.addValue(Metric.FIX_CONNECTED, -1);
+        context.application.onDisconnect(session.clientName);
       }
       peer.resumeProtocol();
     }

@@ -1,5 +1,6 @@
 package dev.orderpipe.gateway.fix.store;
 
+import dev.orderpipe.gateway.events.Allocator;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -13,11 +14,6 @@ import java.nio.ByteOrder;
  * means that the next record is at {@link #DATA_OFFSET}. See journal/fix-session-store.md.
  */
 public final class SessionStore {
-  /** Reserves the disk space of a store's bytes, so that writing to them cannot fail. */
-  @FunctionalInterface
-  public interface Allocator {
-    boolean tryAllocate(int offset, int byteCount);
-  }
 
   /** The position of a message. It is valid while {@link SessionStore#hasMessage} holds. */
   public static final class Cursor {
@@ -47,6 +43,8 @@ public final class SessionStore {
   private static final int MAGIC_OFFSET = 64;
   private static final int CRASH_COUNT = 72;
   private static final int FIX_VERSION = 76;
+  private static final int EVENT_OFFSET = 80;
+  private static final int FIRST_UNCONFIRMED_NUMBER = 88;
   private static final int DATA_OFFSET = 128;
 
   // Within a slot.
@@ -85,7 +83,7 @@ public final class SessionStore {
     if (!tryLoadState()) {
       capacity = CHUNK_BYTES;
       activeSlot = FIRST_SLOT;
-      bytes.putInt(CAPACITY, capacity);
+      bytes.putInt(CAPACITY, capacity).putLong(EVENT_OFFSET, 0);
       reset(0);
     } else if (bytes.getInt(CRASH_COUNT) != crashCount) {
       // Any page may be older than the header, and the header older than the sent messages.
@@ -100,6 +98,7 @@ public final class SessionStore {
   public void reset(int fixVersion) {
     discardMessages(1);
     bytes.putInt(FIX_VERSION, fixVersion);
+    setFirstUnconfirmedNumber(1);
     setNextInboundNumber(1);
   }
 
@@ -120,6 +119,26 @@ public final class SessionStore {
   public void setNextInboundNumber(long number) {
     VarHandle.storeStoreFence();
     bytes.putLong(NEXT_INBOUND_NUMBER, number);
+  }
+
+  /** Returns the offset before which every order event has its report, or 0. */
+  public long getEventOffset() {
+    return bytes.getLong(EVENT_OFFSET);
+  }
+
+  public void setEventOffset(long offset) {
+    VarHandle.storeStoreFence();
+    bytes.putLong(EVENT_OFFSET, offset);
+  }
+
+  /** Returns a number before which no report repeats in a later event, or in a resent request. */
+  public long getFirstUnconfirmedNumber() {
+    return bytes.getLong(FIRST_UNCONFIRMED_NUMBER);
+  }
+
+  public void setFirstUnconfirmedNumber(long number) {
+    VarHandle.storeStoreFence();
+    bytes.putLong(FIRST_UNCONFIRMED_NUMBER, number);
   }
 
   public long getFirstNumber() {

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.orderpipe.gateway.events.EventRing;
 import dev.orderpipe.io.system.disk.Directories;
 import java.io.Closeable;
 import java.io.IOException;
@@ -20,15 +21,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The session stores of one gateway ID, one file per client. The file {@code state} holds the
- * number of machine crashes so far, and the boot ID under which unsynced pages may exist.
+ * The session stores of one gateway ID, one file per client, and its order events. The file {@code
+ * state} holds the number of machine crashes so far, and the boot ID under which unsynced pages may
+ * exist.
  */
 public final class StoreDirectory implements StoreProvider, Closeable {
   public static final int DEFAULT_STORE_MIB = 32;
+  public static final int DEFAULT_EVENT_MIB = 256;
 
   private static final Logger LOG = LoggerFactory.getLogger(StoreDirectory.class);
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
   private static final String SUFFIX = ".store";
+  private static final String EVENT_FILE = "events.ring";
   private static final String SYNCED = "synced";
 
   /** Stores stop growing here, above the level at which nodes on the same disk refuse orders. */
@@ -38,6 +42,7 @@ public final class StoreDirectory implements StoreProvider, Closeable {
   private final AtomicLong allocationFailureCount = new AtomicLong();
   private final Path directory;
   private final int maxStoreBytes;
+  private final int eventBytes;
   private final String bootId;
   private final FileStore disk;
   private final FileChannel lockChannel;
@@ -45,11 +50,13 @@ public final class StoreDirectory implements StoreProvider, Closeable {
   private int crashCount;
 
   /** Creates {@code directory}, but leaves it to a running gateway until a store is opened. */
-  public StoreDirectory(Path directory, int maxStoreBytes) throws IOException {
-    this(directory, maxStoreBytes, readBootId());
+  public StoreDirectory(Path directory, int maxStoreBytes, int eventBytes) throws IOException {
+    this(directory, maxStoreBytes, eventBytes, readBootId());
   }
 
-  public StoreDirectory(Path directory, int maxStoreBytes, String bootId) throws IOException {
+  public StoreDirectory(Path directory, int maxStoreBytes, int eventBytes, String bootId)
+      throws IOException {
+    this.eventBytes = eventBytes;
     this.directory = directory;
     this.maxStoreBytes = maxStoreBytes;
     this.bootId = bootId;
@@ -70,9 +77,62 @@ public final class StoreDirectory implements StoreProvider, Closeable {
       long size = Math.max(maxStoreBytes, channel.size());
       return new SessionStore(
           channel.map(FileChannel.MapMode.READ_WRITE, 0, size),
-          (offset, byteCount) -> tryAllocate(file, offset, byteCount),
+          (offset, byteCount) -> tryAllocate(file, offset, byteCount, MIN_FREE_BYTES),
           crashCount,
           clientName.hashCode());
+    }
+  }
+
+  /** Requires the lock, like a store. */
+  public RequestJournal openJournal(String clientName) {
+    return new RequestFile(directory.resolve(clientName + ".pending"));
+  }
+
+  /** Returns false while an earlier process with this gateway ID still uses the directory. */
+  public synchronized boolean tryLockDirectory() throws IOException {
+    var lock = isLocked ? null : lockChannel.tryLock();
+    if (lock != null) {
+      try {
+        readState();
+        writeState(bootId);
+      } catch (IOException e) {
+        lock.release();
+        throw e;
+      }
+      isLocked = true;
+    }
+    return isLocked;
+  }
+
+  /** The file keeps the size that it was created with. */
+  public synchronized EventRing openEventRing(long epochMicros) throws IOException {
+    lockDirectory();
+    return openRing(directory.resolve(EVENT_FILE), eventBytes, epochMicros);
+  }
+
+  /** Replaces the previous scratch ring by an empty one, {@code divisor} times smaller. */
+  public synchronized EventRing openScratchRing(int divisor) throws IOException {
+    Path file = directory.resolve("history.ring");
+    try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
+      channel.truncate(0);
+    }
+    return openRing(file, (int) (Files.size(directory.resolve(EVENT_FILE)) / divisor), 0);
+  }
+
+  private EventRing openRing(Path file, int byteCount, long epochMicros) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
+      long size =
+          channel.size() > EventRing.MIN_BYTES
+              ? channel.size()
+              : Math.max(byteCount, EventRing.MIN_BYTES);
+      if (channel.size() < EventRing.MIN_BYTES) {
+        writeZeros(channel, 0, EventRing.MIN_BYTES);
+      }
+      return new EventRing(
+          channel.map(FileChannel.MapMode.READ_WRITE, 0, size),
+          (offset, count) -> tryAllocate(file, offset, count, /* minFreeBytes= */ 0),
+          crashCount,
+          epochMicros);
     }
   }
 
@@ -87,7 +147,8 @@ public final class StoreDirectory implements StoreProvider, Closeable {
     try (lockChannel) {
       if (isLocked) {
         isLocked = false;
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
+        try (DirectoryStream<Path> files =
+            Files.newDirectoryStream(directory, "{*" + SUFFIX + ",*.pending," + EVENT_FILE + "}")) {
           for (Path file : files) {
             Directories.syncPath(file);
           }
@@ -98,21 +159,9 @@ public final class StoreDirectory implements StoreProvider, Closeable {
   }
 
   private void lockDirectory() throws IOException {
-    if (isLocked) {
-      return;
-    }
-    var lock = lockChannel.tryLock();
-    if (lock == null) {
+    if (!tryLockDirectory()) {
       throw new IOException("an earlier process with this gateway ID still uses " + directory);
     }
-    try {
-      readState();
-      writeState(bootId);
-    } catch (IOException e) {
-      lock.release();
-      throw e;
-    }
-    isLocked = true;
   }
 
   private void readState() throws IOException {
@@ -137,10 +186,10 @@ public final class StoreDirectory implements StoreProvider, Closeable {
   }
 
   /** A write reports a full disk as an error, but a page fault in a hole would as SIGBUS. */
-  private boolean tryAllocate(Path file, int offset, int byteCount) {
+  private boolean tryAllocate(Path file, int offset, int byteCount, long minFreeBytes) {
     try (FileChannel channel = FileChannel.open(file, WRITE)) {
-      if (disk.getUsableSpace() < MIN_FREE_BYTES) {
-        throw new IOException("under " + (MIN_FREE_BYTES >> 20) + " MiB are free");
+      if (disk.getUsableSpace() < minFreeBytes) {
+        throw new IOException("under " + (minFreeBytes >> 20) + " MiB are free");
       }
       writeZeros(channel, offset, byteCount);
       return true;
@@ -153,9 +202,10 @@ public final class StoreDirectory implements StoreProvider, Closeable {
   }
 
   private void writeZeros(FileChannel channel, int offset, int byteCount) throws IOException {
-    ByteBuffer source = zeros.slice(0, byteCount);
-    while (source.hasRemaining()) {
-      channel.write(source, offset + (long) source.position());
+    for (int count = 0; count < byteCount; ) {
+      count +=
+          channel.write(
+              zeros.slice(0, Math.min(byteCount - count, zeros.capacity())), offset + (long) count);
     }
   }
 

@@ -68,6 +68,11 @@ final class AcceptingPipeline implements Pipeline {
   }
 
   @Override
+  public long findHistoryId(int partition, long sequence) {
+    return 0;
+  }
+
+  @Override
   public int getPartitionCount() {
     return 1;
   }

@@ -4,6 +4,8 @@ import dev.orderpipe.gateway.auth.AccountSet;
 import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.auth.ClientReloader;
 import dev.orderpipe.gateway.auth.Permissions;
+import dev.orderpipe.gateway.events.EventRing;
+import dev.orderpipe.gateway.events.OrderEvents;
 import dev.orderpipe.gateway.fix.FixServer;
 import dev.orderpipe.gateway.fix.FixWorker;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
@@ -45,10 +47,13 @@ public final class FixWarmUp {
         clients.addClient(WarmUpClient.NAME, new Permissions(AccountSet.parse("1"), Set.of()));
     Clock clock = new SystemClock();
     AcceptingPipeline pipeline = new AcceptingPipeline(Instant.now());
-    StoreDirectory stores = new StoreDirectory(scratchDirectory.resolve("stores"), STORE_BYTES);
+    StoreDirectory stores =
+        new StoreDirectory(scratchDirectory.resolve("stores"), STORE_BYTES, EventRing.MIN_BYTES);
     var shared =
         new FixWorker.Shared(
             pipeline,
+            OrderEvents.createUnconnected(clock),
+            /* gatewayId= */ 1,
             () -> {},
             clock,
             new ClientReloader(clients, clock),

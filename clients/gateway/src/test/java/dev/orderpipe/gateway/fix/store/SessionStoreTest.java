@@ -4,6 +4,8 @@ import static dev.orderpipe.gateway.fix.store.SessionStore.CHUNK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.orderpipe.gateway.events.Allocator;
+import dev.orderpipe.gateway.events.EventRing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -27,7 +29,7 @@ class SessionStoreTest {
   void keepsTheLatestMessagesThroughWrapsAndReloads(int seed, int maxLength, int failurePercent) {
     SplittableRandom random = new SplittableRandom(seed);
     ByteBuffer bytes = ByteBuffer.allocate(MAX_BYTES);
-    SessionStore.Allocator allocator = (_, _) -> random.nextInt(100) >= failurePercent;
+    Allocator allocator = (_, _) -> random.nextInt(100) >= failurePercent;
     SessionStore store = new SessionStore(bytes, allocator, 0, seed);
     SessionStore.Cursor reader = new SessionStore.Cursor();
     store.seekEnd(reader);
@@ -60,7 +62,8 @@ class SessionStoreTest {
       boolean isSynced, String nextBootId, boolean keepsMessages, @TempDir Path directory)
       throws IOException {
     String stateWhileRunning;
-    try (StoreDirectory stores = new StoreDirectory(directory, MAX_BYTES, "boot")) {
+    try (StoreDirectory stores =
+        new StoreDirectory(directory, MAX_BYTES, EventRing.MIN_BYTES, "boot")) {
       SessionStore store = stores.openStore("desk");
       store.appendMessage(ByteBuffer.allocate(2 * CHUNK_BYTES));
       store.setNextInboundNumber(7);
@@ -70,7 +73,8 @@ class SessionStoreTest {
       Files.writeString(directory.resolve("state"), stateWhileRunning);
     }
 
-    try (StoreDirectory stores = new StoreDirectory(directory, CHUNK_BYTES, nextBootId)) {
+    try (StoreDirectory stores =
+        new StoreDirectory(directory, CHUNK_BYTES, EventRing.MIN_BYTES, nextBootId)) {
       SessionStore store = stores.openStore("desk");
       assertThat(store.getNextInboundNumber()).isEqualTo(7);
       assertThat(store.getFirstNumber() == 1).isEqualTo(keepsMessages);
@@ -81,7 +85,7 @@ class SessionStoreTest {
   @Test
   void refusesAMalformedStateFile(@TempDir Path directory) throws IOException {
     Files.writeString(directory.resolve("state"), "x");
-    try (StoreDirectory stores = new StoreDirectory(directory, MAX_BYTES)) {
+    try (StoreDirectory stores = new StoreDirectory(directory, MAX_BYTES, EventRing.MIN_BYTES)) {
       assertThatThrownBy(() -> stores.openStore("desk")).hasMessageContaining("is malformed");
     }
   }

@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
 final class BulkServer implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(BulkServer.class);
 
-  /** A standby site takes up to 12 of a sequencer's. */
-  private static final int MAX_CONNECTIONS = 28;
+  /** A standby site takes up to 12 of a sequencer's, and the gateways up to 128. */
+  private static final int MAX_CONNECTIONS = 156;
 
   /** Of those, the ones that began with a request too long for the {@link BulkAcceptor}. */
   private static final int MAX_PARTIAL_CONNECTIONS = 2;

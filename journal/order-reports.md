@@ -1,0 +1,49 @@
+# Gateways project their clients' orders from a filtered feed
+
+**Problem.** A FIX client got one report per request, and never learned of a fill, an expiry or another client's cancel. A pending
+report had no final one. The reports must be exact through kills, and a gateway's cost must not follow the cluster's rate.
+
+## Where the changes come from
+
+| Option | Why not |
+|---|---|
+| The risk stage emits each changed order | It keeps neither IDs nor clients as text, and closes the orders of a mass cancel or an end of day in constant time, without visiting one. 20,000,000 expiries would stall the request path. A lost reply also cannot be fetched again |
+| The sequencers keep a book of all orders | A second copy of the largest table, on the machines with the least spare memory |
+| A gateway asks for the status after each event | The answer is that of a later time, so two fills give two equal totals. It cannot list a mass cancel's orders afterwards |
+| A gateway reads the whole feed | 70 MB/s per gateway at 2,000,000 requests/s, and a sequencer serves eight |
+| **A sequencer filters its audit record, and the gateway projects the result** | Chosen. The record is durable, resumable and confirmed, and already follows switchovers |
+
+The projection decides nothing, because each record has its decision. It repeats only an order's transitions, and `OrderProjectionTest`
+compares it with the real stages after each of 16,000 generated requests. It needed one fact that no decision had: whether an end of
+day or a kill switch closes or recalls. A gateway cannot know that setting once the command that set it has left the record, so the decision is now `recalled`.
+
+**The filter.** A fill names an account, not a client, and a client's permission is often `*`. So a Bloom filter has the clients' hashes and
+the accounts that have their orders, and a matching order adds its account on the server. A filter by order would be exact, but is too large to send with each request.
+
+## What is stored
+
+One ring of events in a mapped file. Each event has its order's whole state, so there is no snapshot: an index of names is rebuilt by one
+scan, and when the ring wraps, an open order's record moves to the end. A record changes only an order whose last event precedes it,
+so no commit has to span a position and its events. The heap has 16 to 40 bytes per order, and no object.
+
+An offset in the ring is the resume position of FIX sessions and HTTP streams. A vector of sequence numbers would work on any gateway, but
+grows with the partitions, and a backfill inserts events behind it.
+
+**A client that is new to a gateway** has older orders. Following every client of `clients/` on every gateway would cost the cluster's rate again. So a
+subscription starts at the first logon, and a second reader projects the retained history into a scratch ring, which is then merged. Orders do not
+affect each other, so the client trades meanwhile. The scan takes time in proportion to the record; an index by client does not exist.
+
+## One order for answers and events
+
+Reporting everything from the feed would be simplest, but adds its lag to every acknowledgement, and a failed sequencer would pause them. So each decision comes
+twice, and the first copy is reported.
+
+- A new order has no earlier change, so its answer leaves at once. So does the cancel of an order that the risk stage calls unchanged.
+- Any other answer is held until the events have passed its sequence number, for at most 10 s.
+- The session remembers the ExecIDs that are ahead of the events. After a kill it reads them from its own stored messages, so that takes no further write.
+
+## Pending reports
+
+The gateway repeats a request that an outage has left undecided, and keeps it in a file. The first design looked an old order up, and rejected it if it was absent.
+That rejection is not durable: a resend through a second gateway could still execute the order. Now an order that is 30 s old is resent with a flag, and the order stage
+records `request_expired` under its key unless it has a decision.

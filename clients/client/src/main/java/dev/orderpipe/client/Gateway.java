@@ -15,12 +15,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The asynchronous API for full rate. It allocates only while its queues grow, never blocks, and
@@ -39,9 +35,9 @@ public final class Gateway implements Agent, AutoCloseable {
   private static final int MAX_TIMER_RUNS_PER_CYCLE = 8;
 
   private static final long NOT_READ = -1;
-  private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
 
   private final RequestRouter router;
+  private final DataLossReporter losses;
   private final GatewayContext context;
   private final BitSet availablePartitions = new BitSet();
   private final BitSet lowDiskPartitions = new BitSet();
@@ -55,7 +51,6 @@ public final class Gateway implements Agent, AutoCloseable {
   private long startNs;
 
   private boolean isConnected;
-  private volatile @Nullable Consumer<DataLoss> dataLossHandler;
 
   /** Why every request is refused from now on. */
   private @Nullable Reason closeReason;
@@ -96,6 +91,7 @@ public final class Gateway implements Agent, AutoCloseable {
             connection.getPartitionMap(), connection.getHandlerFailures().deferFailures(handler));
     PartitionClient[] partitions = new PartitionClient[getPartitionCount()];
     deadlines = new DeadlineTable(partitions.length);
+    losses = new DataLossReporter(router);
     Environment environment = connection.getEnvironment();
     context =
         new GatewayContext(
@@ -248,7 +244,7 @@ public final class Gateway implements Agent, AutoCloseable {
    * gateway logs them and closes; see {@link #hasLostDecisions}. Thread-safe.
    */
   public void setDataLossHandler(Consumer<DataLoss> handler) {
-    dataLossHandler = handler;
+    losses.setHandler(handler);
   }
 
   /** Grows with each split. Thread-safe. */
@@ -366,48 +362,14 @@ public final class Gateway implements Agent, AutoCloseable {
     return runCount;
   }
 
-  /** The set of partitions never shrinks, so this gateway closes if a promotion loses a split. */
-  private void reportLostChildren(DataLoss loss) {
-    PartitionMap map = getPartitionMap();
-    for (Split split : map.getSplits()) {
-      if (split.parent() == loss.partition() && split.forkSequence() >= loss.forkSequence()) {
-        IntStream.range(split.child(), map.getPartitionCount())
-            .filter(partition -> map.isInSubtree(partition, split.child()))
-            .forEach(partition -> reportDataLoss(getClient(partition).takeInheritedLoss(loss)));
-        closeReason = Objects.requireNonNullElse(closeReason, Reason.DECISIONS_LOST);
-      }
-    }
-  }
-
-  private void reportDataLoss(DataLoss loss) {
-    if (loss.isEmpty()) {
-      return;
-    }
-    LOG.warn(
-        "Partition {} has lost {}{} decisions of this gateway, after sequence number {}",
-        loss.partition(),
-        loss.isComplete() ? "" : "at least ",
-        loss.decisions().size(),
-        loss.forkSequence());
-    Consumer<DataLoss> handler = dataLossHandler;
-    if (handler != null) {
-      handler.accept(loss);
-      return;
-    }
-    loss.decisions().forEach(decision -> LOG.warn("Lost decision: {}", decision));
-    closeReason = Objects.requireNonNullElse(closeReason, Reason.DECISIONS_LOST);
-  }
-
   private PartitionClient getClient(int partition) {
     return router.getPartitions()[partition];
   }
 
   private void updateState(int partition) {
     router.finishHandovers();
-    DataLoss loss = getClient(partition).pollDataLoss();
-    if (loss != null) {
-      reportDataLoss(loss);
-      reportLostChildren(loss);
+    if (losses.reportLosses(partition) && closeReason == null) {
+      closeReason = Reason.DECISIONS_LOST;
     }
 
     availablePartitions.set(partition, getClient(partition).isAvailable());

@@ -5,13 +5,14 @@ package dev.orderpipe.client;
  * was known. The child transmits nothing until each of those has a result or was redirected.
  */
 final class Handover {
-  private static final long NOT_SET = -1;
 
   private final PartitionClient parent;
   private final PartitionClient child;
 
-  /** The parent's {@link PartitionClient#getEndPosition} once its own handover had finished. */
-  private long endPosition = NOT_SET;
+  /**
+   * Exceeds the position of each request that the parent held once its own handover had finished.
+   */
+  private long endPosition = Long.MAX_VALUE;
 
   Handover(PartitionClient parent, PartitionClient child) {
     this.parent = parent;
@@ -21,11 +22,13 @@ final class Handover {
 
   /** Releases the child's requests if the parent can redirect no more, and returns whether. */
   boolean tryFinish() {
-    if (parent.isInHandover()) {
+    if (parent.getBacklog().isInHandover()) {
       return false;
     }
-    endPosition = endPosition == NOT_SET ? parent.getEndPosition() : endPosition;
-    if (!parent.hasReportedThrough(endPosition)) {
+    // Refusals can lower the end of the parent's queue.
+    endPosition =
+        Math.min(endPosition, parent.getWindow().getEndPosition() + parent.getBacklog().size());
+    if (parent.getWindow().getReportedPosition() < endPosition) {
       return false;
     }
     child.finishHandover();

@@ -51,6 +51,7 @@ final class PartitionClient {
 
   private volatile long openOrderLimit;
   private volatile long undatedIdLimit;
+  private int leaderMapVersion = -1;
   private long nowNs;
 
   PartitionClient(GatewayContext context, PartitionLink link, int partition) {
@@ -114,8 +115,12 @@ final class PartitionClient {
     promotionEndNs = parent.isAvailable() ? nowNs + MAX_SWITCHOVER_NS : Long.MIN_VALUE;
   }
 
-  boolean isInHandover() {
-    return backlog.isInHandover();
+  Backlog getBacklog() {
+    return backlog;
+  }
+
+  RequestWindow getWindow() {
+    return window;
   }
 
   /** Takes a request of the parent's batch {@code source}. Returns false outside a handover. */
@@ -130,16 +135,6 @@ final class PartitionClient {
     }
     backlog.finishHandover();
     publishDeadline();
-  }
-
-  /** Returns a position that no queued request will reach. */
-  long getEndPosition() {
-    return window.getEndPosition() + backlog.size();
-  }
-
-  /** Returns whether each request before an earlier {@link #getEndPosition} has a result. */
-  boolean hasReportedThrough(long endPosition) {
-    return window.getReportedPosition() >= Math.min(endPosition, getEndPosition());
   }
 
   void resumeReplies(long nowNs) {
@@ -227,8 +222,7 @@ final class PartitionClient {
       }
       if (settingsMismatch == null && link.getSites().checkStatus(node, status, nowNs)) {
         link.checkMapVersion(status.mapVersion(), nowNs);
-        settingsMismatch =
-            SettingsCheck.findLostSplit(context.router().getMap(), partition, status);
+
         onStatus(node.slot());
       }
     }
@@ -269,6 +263,7 @@ final class PartitionClient {
     repairs = new RepairSelector(context.access().config().gatewayCount(), progress, replies);
     holderCheck = new HolderCheck(context, partition);
     calendar.forgetSequence();
+    leaderMapVersion = -1;
     window.reportSessionLoss();
   }
 
@@ -279,6 +274,11 @@ final class PartitionClient {
   /** Returns this partition's decisions, which {@code parentLoss} has removed with its split. */
   DataLoss takeInheritedLoss(DataLoss parentLoss) {
     return journal.takeLoss(partition, parentLoss.timelineId(), parentLoss.forkSequence());
+  }
+
+  /** Returns -1 until an available leader of the current timeline has responded. */
+  int getLeaderMapVersion() {
+    return leaderMapVersion;
   }
 
   /** Returns each data loss once. */
@@ -366,6 +366,10 @@ final class PartitionClient {
     boolean wasOpen = session.isOpen();
     sequencers.applyStatus(memberSlot, status);
     calendar.applyStatus(status);
+    if (status.fromLeader() != 0 && status.available() != 0) {
+      leaderMapVersion = status.mapVersion();
+      settingsMismatch = SettingsCheck.findLostSplit(context.router().getMap(), partition, status);
+    }
     replies.checkStatus(status, session, nowNs);
     session.applyStatus(status);
 

@@ -202,6 +202,11 @@ final class FakePartition {
     child.sessionAddress = sessionAddress;
   }
 
+  /** Forgets the splits, as the log of a promoted standby may. */
+  void loseSplits() {
+    mapVersion = 0;
+  }
+
   /** Announces a timeline that lacks the records after {@code forkSequence}. */
   void loseRecordsAfter(long forkSequence) {
     Timeline timeline = new Timeline(Timeline.createId(1, 1), 0, forkSequence, 0);
@@ -348,7 +353,7 @@ final class FakePartition {
     holder = translatedAddress == null ? holder : translatedAddress;
     return new SessionStatusEncoder()
         .wrap(outbox.getBuffer(), offset)
-        .view(view)
+        .view(((long) siteMap.timeline().getGeneration() << Integer.SIZE) + view)
         .leaderSlot((byte) (view % NodeId.GROUP_SIZE))
         .fromLeader((byte) 1)
         .available(Flags.encode(available))

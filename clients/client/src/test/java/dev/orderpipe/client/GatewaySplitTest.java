@@ -144,10 +144,29 @@ class GatewaySplitTest {
     assertAcceptedInOrder(client);
 
     partitions.getFirst().loseRecordsAfter(0);
+    partitions.getFirst().loseSplits();
     simulation.runFor(Duration.ofSeconds(1));
 
     assertThat(losses).extracting(DataLoss::partition).containsExactly(0, 1);
     assertThat(client.gateway.hasLostDecisions()).isTrue();
+  }
+
+  @Test
+  void keepsASplitThatFollowedAnEarlierDataLoss() throws IOException {
+    partitions.getFirst().loseRecordsAfter(0);
+    splitPartition(0, 1, 2L << 62);
+    ClusterAccess access = FakePartition.createAccess(1, partitions.getFirst());
+    PartitionConfig child =
+        FakePartition.createAccess(1, partitions.get(1)).config().partitions().getFirst();
+    GatewayFixture client =
+        new GatewayFixture(
+            simulation,
+            access.withConfig(access.config().withSplit(new Split(0, 1, 2L << 62, 0), child)),
+            GatewaySettings.DEFAULT);
+
+    submitSteps(client, 10);
+
+    assertAcceptedInOrder(client);
   }
 
   private GatewayFixture startGateway() throws IOException {

@@ -19,6 +19,7 @@ class CoverageTest {
   private static final PartitionEnd UNPROVED_END = new PartitionEnd(0, "no sequencer answers");
 
   private Coverage coverage = new Coverage(AuditRange.DEFAULT);
+  private long firstOwnSequence;
 
   @Test
   void selectsADateAgainAfterTheClocksHaveReturnedToIt() {
@@ -54,11 +55,22 @@ class CoverageTest {
   }
 
   /** Returns the selected sequence numbers of a history in which each entry has one record. */
+  @Test
+  void aChildOmitsItsParentsRecordsAndNeedsNoneOfThem() {
+    firstOwnSequence = 3;
+
+    assertThat(selectRecords(MONDAY, 0, MONDAY, MONDAY, TUESDAY)).containsExactly(3L);
+    assertThat(coverage.findShortfall(UNPROVED_END)).isEmpty();
+    assertThat(selectRecords(MONDAY, 0, MONDAY, TUESDAY)).isEmpty();
+    assertThat(coverage.findShortfall(UNPROVED_END)).isEmpty();
+  }
+
   private List<Long> selectRecords(int requestedDay, int... entryDays) {
     coverage =
         new Coverage(
             new AuditRange(
-                OptionalLong.empty(), OptionalLong.empty(), OptionalInt.of(requestedDay)));
+                OptionalLong.empty(), OptionalLong.empty(), OptionalInt.of(requestedDay)),
+            firstOwnSequence);
     List<Long> sequences = new ArrayList<>();
     for (int i = 0; i < entryDays.length; i++) {
       BatchWriter batch = new BatchWriter(1024);

@@ -86,6 +86,20 @@ class MonitorServerTest {
   }
 
   @Test
+  void addsThePartitionOfASplit() {
+    ClusterHistory history = new ClusterHistory();
+    history.addStatus(
+        ClusterStatus.combineReports(NODES.subList(0, NODES.size() / 2), Map.of()), Instant.EPOCH);
+
+    ClusterHistory.ClusterView view = history.addStatus(createStatus(0), Instant.ofEpochSecond(2));
+
+    assertThat(view.partitions()).hasSize(2);
+    assertThat(view.events())
+        .extracting(ClusterHistory.Event::text)
+        .contains("a split has added partition 1");
+  }
+
+  @Test
   void reportsTheAgeOfItsData() throws Exception {
     assertThat(sendRequest("GET", "metrics").body())
         .contains("orderpipe_monitor_data_age_seconds 3.0");

@@ -85,7 +85,7 @@ public final class RiskStateMachine implements StateMachine {
         environment, store, () -> openOrderCapacity.getAsLong() * MAX_BYTES_PER_OPEN_ORDER);
   }
 
-  /** Visits, in no particular order, each account that was opened or changed. */
+  /** Visits, in the unsigned order of their IDs, each account that was opened or changed. */
   public void forEachAccount(AccountVisitor visitor) {
     try {
       state.forEachAccount(visitor);

@@ -114,7 +114,8 @@ final class ProcessNetwork implements Network {
         "a bulk message is within the limit",
         message.length,
         MAX_BULK_MESSAGE_BYTES);
-    double lossProbability = 1 - network.getDeliveryProbability(source.getName(), target.getName());
+    network.observeBulkMessage(message);
+double lossProbability = 1 - network.getDeliveryProbability(source.getName(), target.getName());
     if (target.isPaused()
         || process.getRandom().nextDouble() < Math.pow(lossProbability, TCP_TRANSMISSION_COUNT)) {
       throw waitForTimeout();

@@ -1,5 +1,6 @@
 package dev.orderpipe.simulatedio;
 
+import java.util.function.Consumer;
 import dev.orderpipe.io.Network.BulkHandler;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -37,7 +38,8 @@ public final class SimulatedNetwork {
   private final PortTable<SimulatedSocket> sockets = new PortTable<>();
   private final PortTable<Listener> listeners = new PortTable<>();
   private NetworkConditions conditions = NetworkConditions.RELIABLE;
-  private Filter filter = (_, _, _) -> true;
+  private Consumer<byte[]> bulkObserver = _ -> {};
+private Filter filter = (_, _, _) -> true;
 
   SimulatedNetwork(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -50,6 +52,15 @@ public final class SimulatedNetwork {
 
   public void setFilter(Filter filter) {
     this.filter = filter;
+  }
+
+  /** Shows each request and response of the TCP exchanges to {@code observer}. */
+  public void setBulkObserver(Consumer<byte[]> observer) {
+    bulkObserver = observer;
+  }
+
+  void observeBulkMessage(byte[] message) {
+    bulkObserver.accept(message);
   }
 
   /** Sets the additional loss in one direction. A probability of 1 is a one-way partition. */

@@ -50,7 +50,7 @@ class ArchitectureTest {
   private static final DescribedPredicate<JavaClass> BOOTSTRAP_CLASSES =
       belongToAnyOf(
               ClusterDirectory.class, KeyFiles.class, ClusterAccess.class, GatewayClient.class)
-          .or(nameMatching(".*\\.(StoredSlotTables|FutureCompleter.*)"));
+          .or(nameMatching(".*\\.(KeyFile|StoredSlotTables|FutureCompleter.*)"));
 
   @Test
   void protocolCodeUsesNoThreads() {

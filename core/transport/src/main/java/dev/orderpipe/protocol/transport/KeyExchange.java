@@ -126,6 +126,11 @@ public final class KeyExchange {
     }
   }
 
+  /** Returns whether a new key is requested, or not stored yet. */
+  boolean isFetchingKey() {
+    return handover != null || !worker.isIdle();
+  }
+
   /** Returns whether a node has told this client that the key of {@code principal} is revoked. */
   public boolean isRevoked(int principal) {
     return revokedPrincipals.get(principal);
@@ -180,10 +185,11 @@ public final class KeyExchange {
 
   private void requestKeys(
       KeyHandover created, int partition, int keyId, InetSocketAddress source) {
-    handover = created;
-    handoverKeyId = keyId;
-    HandoverRequest request = new HandoverRequest(created.createRequest(keyId));
-    for (Keyring keyring : listKeyringsWithout(keyId)) {
+    List<Keyring> keyrings = listKeyringsWithout(keyId);
+handover = keyrings.isEmpty() ? null : created;
+handoverKeyId = keyId;
+HandoverRequest request = new HandoverRequest(created.createRequest(keyId));
+for (Keyring keyring : keyrings) {
       KeyBundle own = keyring.getKeys();
       sendDatagram(
           new SlotDatagram(

@@ -262,6 +262,11 @@ public final class Transport {
     }
   }
 
+  /** Returns whether this client has begun to fetch or store the successor of its key. */
+  public boolean isFetchingKey() {
+    return slotChannel.getKeyExchange().isFetchingKey();
+  }
+
   /** Returns whether a node has told this client that the key of {@code principal} is revoked. */
   public boolean isKeyRevoked(int principal) {
     return slotChannel.getKeyExchange().isRevoked(principal + principalOffset);

@@ -25,6 +25,7 @@ public final class StandbyCreator {
         STAGING_SUFFIX,
         (staged, backup) -> {
           staged.getKeyFiles().writeKeys(nodeKeys, standby.gatewayCount());
+          staged.getKeyFiles().addMissingOperatorKey(primary.cluster().directory().getKeyFiles());
           staged.writeConfig(standby);
           // The checkpoint must follow the registration, from which each site knows its role.
           primary.addStandby(standby);

@@ -115,7 +115,7 @@ final class ProcessNetwork implements Network {
         message.length,
         MAX_BULK_MESSAGE_BYTES);
     network.observeBulkMessage(message);
-double lossProbability = 1 - network.getDeliveryProbability(source.getName(), target.getName());
+    double lossProbability = 1 - network.getDeliveryProbability(source.getName(), target.getName());
     if (target.isPaused()
         || process.getRandom().nextDouble() < Math.pow(lossProbability, TCP_TRANSMISSION_COUNT)) {
       throw waitForTimeout();

@@ -1,11 +1,11 @@
 package dev.orderpipe.simulatedio;
 
-import java.util.function.Consumer;
 import dev.orderpipe.io.Network.BulkHandler;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** The links between all processes, and their faults. Processes are identified by name. */
@@ -39,7 +39,7 @@ public final class SimulatedNetwork {
   private final PortTable<Listener> listeners = new PortTable<>();
   private NetworkConditions conditions = NetworkConditions.RELIABLE;
   private Consumer<byte[]> bulkObserver = _ -> {};
-private Filter filter = (_, _, _) -> true;
+  private Filter filter = (_, _, _) -> true;
 
   SimulatedNetwork(Scheduler scheduler) {
     this.scheduler = scheduler;

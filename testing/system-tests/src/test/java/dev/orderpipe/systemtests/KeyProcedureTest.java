@@ -1,30 +1,32 @@
 package dev.orderpipe.systemtests;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import dev.orderpipe.protocol.config.ClusterDirectory;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.orderpipe.client.GatewayClient;
+import dev.orderpipe.client.Request;
+import dev.orderpipe.client.Result;
 import dev.orderpipe.node.status.ClusterStatus;
+import dev.orderpipe.protocol.Outcome;
+import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.auth.KeyRevokedException;
+import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.subscriber.EventType;
 import dev.orderpipe.subscriber.FeedAccess;
 import dev.orderpipe.subscriber.FeedEvent;
 import dev.orderpipe.subscriber.FeedSubscriber;
-import java.nio.file.Files;
-import dev.orderpipe.client.GatewayClient;
-import java.io.IOException;
-import dev.orderpipe.protocol.auth.KeyRevokedException;
-import java.util.List;
-import dev.orderpipe.protocol.Outcome;
-import java.nio.file.Path;
 import dev.orderpipe.supervisor.PortReservations;
-import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.client.Request;
-import dev.orderpipe.client.Result;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Follows each procedure of docs/security.md. Every machine has a cluster directory of its own. */
 @Timeout(400)
 class KeyProcedureTest {
@@ -60,7 +62,8 @@ class KeyProcedureTest {
     ClusterFixture leak = createMachine("leak", "node.key", "operator.key", "gateway-1.key");
 
     try (GatewayClient gateway = GatewayClient.connect(directory.resolve("client"), 1);
-        FeedSubscriber feed = FeedSubscriber.openAtOldest(FeedAccess.read(directory.resolve("client")), 0)) {
+        FeedSubscriber feed =
+            FeedSubscriber.openAtOldest(FeedAccess.read(directory.resolve("client")), 0)) {
       replaceGatewayKey();
       servers.getLast().runCommand("down").assertExitCode(0);
       assertThat(runUnderLoad(gateway, feed, "rotate-keys").assertExitCode(1).errorOutput())
@@ -70,16 +73,19 @@ class KeyProcedureTest {
 
       runUnderLoad(gateway, feed, "rotate-keys", "--force").assertExitCode(0);
       assertThat(leak.runCommand("status").assertExitCode(1).errorOutput()).contains("wrong key");
-      assertThat(leak.runCommand("rotate-keys").assertExitCode(1).errorOutput()).contains("retired");
+      assertThat(leak.runCommand("rotate-keys").assertExitCode(1).errorOutput())
+          .contains("retired");
       copyKeys(directory.resolve("admin"), "127.0.0.3", "node.key");
       servers.getLast().runCommand("up", "--host", HOSTS.getLast()).assertExitCode(0);
       servers.getLast().awaitStatus(ClusterStatus::isHealthy);
 
       runUnderLoad(gateway, feed, "rotate-keys").assertExitCode(0);
     }
-    for (String file : List.of("127.0.0.2/keys/node.key", "client/keys/gateway-1.key", "client/keys/feed.key")) {
+    for (String file :
+        List.of("127.0.0.2/keys/node.key", "client/keys/gateway-1.key", "client/keys/feed.key")) {
       assertThat(directory.resolve(file))
-          .hasSameTextualContentAs(directory.resolve("admin/keys").resolve(Path.of(file).getFileName()));
+          .hasSameTextualContentAs(
+              directory.resolve("admin/keys").resolve(Path.of(file).getFileName()));
     }
     admin.runCommand("issue-key", "--gateway=2", "--cause=idle").assertExitCode(0);
     copyKeys(directory.resolve("admin"), "gateway-2", "gateway-2.key");
@@ -107,15 +113,19 @@ class KeyProcedureTest {
     admin.runCommand("backup", directory.resolve("backup").toString()).assertExitCode(0);
 
     int basePort = PortReservations.reservePorts(2 * ClusterFixture.PORT_COUNT);
-    admin.runCommand("standby", directory.resolve("standby").toString(), "--base-port=" + basePort).assertExitCode(0);
+    admin
+        .runCommand("standby", directory.resolve("standby").toString(), "--base-port=" + basePort)
+        .assertExitCode(0);
     ClusterFixture standby = createFixture("standby");
-    copyKeys(directory.resolve("admin"), "standby", "operator.key", "gateway-3.key");
+    copyKeys(directory.resolve("admin"), "standby", "gateway-3.key");
     standby.runCommand("up").assertExitCode(0);
     assertGatewayIsRevoked("admin", 3);
     admin.runCommand("rotate-keys").assertExitCode(0);
-    assertThat(Files.readString(directory.resolve("admin/keys/gateway-3.key"))).doesNotContain("key 1");
+    assertThat(Files.readString(directory.resolve("admin/keys/gateway-3.key")))
+        .doesNotContain("key 1");
     admin.runCommand("switchover", directory.resolve("standby").toString()).assertExitCode(0);
     assertDepositIsAccepted("standby", 1);
+    assertGatewayIsRevoked("standby", 3);
     admin.runCommand("down").assertExitCode(0);
     standby.runCommand("down").assertExitCode(0);
 
@@ -131,10 +141,15 @@ class KeyProcedureTest {
   private void replaceGatewayKey() throws Exception {
     createMachine("gateway-2", "gateway-2.key");
     try (GatewayClient gateway = GatewayClient.connect(directory.resolve("gateway-2"), 2)) {
-      assertThat(admin.runCommand("revoke-key", "--gateway=2", "--cause=stolen").assertExitCode(0).output())
+      assertThat(
+              admin
+                  .runCommand("revoke-key", "--gateway=2", "--cause=stolen")
+                  .assertExitCode(0)
+                  .output())
           .containsPattern("Partition 0, sequence number \\d+: revoke key 0 of gateway 2");
       assertThat(gateway.submit(createDeposit("late")).join().getOutcome().isDecision()).isFalse();
-      assertThat(gateway.submit(createDeposit("late")).join().getReason()).isEqualTo(Reason.KEY_REVOKED);
+      assertThat(gateway.submit(createDeposit("late")).join().getReason())
+          .isEqualTo(Reason.KEY_REVOKED);
     }
     admin.runCommand("issue-key", "--gateway=2", "--cause=replaced").assertExitCode(0);
     assertGatewayIsRevoked("gateway-2", 2);
@@ -148,16 +163,25 @@ class KeyProcedureTest {
       admin.runCommand("issue-key", "--named-operator", name, "--cause=new").assertExitCode(0);
     }
     ClusterFixture alice = createMachine("alice");
-    Files.copy(directory.resolve("admin/keys/operator-alice.key"), directory.resolve("alice/keys/operator.key"));
+    Files.copy(
+        directory.resolve("admin/keys/operator-alice.key"),
+        directory.resolve("alice/keys/operator.key"));
     for (ClusterFixture fixture : List.of(alice, shared)) {
-      fixture.runCommand("order-limit", "--firm", "--max-value=9", "--operator=bob", "--cause=names").assertExitCode(0);
+      fixture
+          .runCommand("order-limit", "--firm", "--max-value=9", "--operator=bob", "--cause=names")
+          .assertExitCode(0);
     }
-    try (FeedSubscriber feed = FeedSubscriber.openAtOldest(FeedAccess.read(directory.resolve("shared")), 0)) {
+    try (FeedSubscriber feed =
+        FeedSubscriber.openAtOldest(FeedAccess.read(directory.resolve("shared")), 0)) {
       while (listLimitOperators().size() < 2) {
         feed.poll(events::add);
       }
       assertThat(listLimitOperators()).containsExactly("alice", "shared:bob");
-      assertThat(admin.runCommand("revoke-key", "--shared-operator", "--cause=x").assertExitCode(1).errorOutput())
+      assertThat(
+              admin
+                  .runCommand("revoke-key", "--shared-operator", "--cause=x")
+                  .assertExitCode(1)
+                  .errorOutput())
           .contains("cannot revoke the key that the command uses");
       Files.move(
           directory.resolve("admin/keys/operator-servers.key"),
@@ -176,18 +200,23 @@ class KeyProcedureTest {
     admin.runCommand("follow", "--from=1", "--to=10").assertExitCode(0);
     admin.runCommand("revoke-key", "--named-operator=alice", "--cause=left").assertExitCode(0);
     for (ClusterFixture fixture : List.of(alice, shared)) {
-      assertThat(fixture.runCommand("status").assertExitCode(1).errorOutput()).contains("is revoked");
+      assertThat(fixture.runCommand("status").assertExitCode(1).errorOutput())
+          .contains("is revoked");
     }
     assertThat(alice.runCommand("account", "1").errorOutput()).contains("is revoked");
   }
 
   private List<String> listLimitOperators() {
-    return events.stream().filter(event -> event.getType() == EventType.ORDER_LIMIT).map(FeedEvent::getOperator).toList();
+    return events.stream()
+        .filter(event -> event.getType() == EventType.ORDER_LIMIT)
+        .map(FeedEvent::getOperator)
+        .toList();
   }
 
   /** Each deposit during the command must be accepted, and arrive in the feed. */
   private CommandProcess.Result runUnderLoad(
-      GatewayClient gateway, FeedSubscriber feed, String command, String... options) throws Exception {
+      GatewayClient gateway, FeedSubscriber feed, String command, String... options)
+      throws Exception {
     CommandProcess process = admin.startCommand(command, options);
     for (boolean isRunning = true; isRunning; ) {
       isRunning = process.getHandle().isAlive();
@@ -203,7 +232,8 @@ class KeyProcedureTest {
 
   private void assertDepositIsAccepted(String machine, int gatewayId) throws IOException {
     try (GatewayClient gateway = GatewayClient.connect(directory.resolve(machine), gatewayId)) {
-      assertThat(gateway.submit(createDeposit(machine)).join().getOutcome()).isEqualTo(Outcome.ACCEPTED);
+      assertThat(gateway.submit(createDeposit(machine)).join().getOutcome())
+          .isEqualTo(Outcome.ACCEPTED);
     }
   }
 
@@ -218,7 +248,8 @@ class KeyProcedureTest {
 
   private ClusterFixture createMachine(String name, String... keyFiles) throws IOException {
     Files.createDirectories(directory.resolve(name).resolve("keys"));
-    Files.copy(directory.resolve("admin/cluster.toml"), directory.resolve(name).resolve("cluster.toml"));
+    Files.copy(
+        directory.resolve("admin/cluster.toml"), directory.resolve(name).resolve("cluster.toml"));
     copyKeys(directory.resolve("admin"), name, keyFiles);
     return createFixture(name);
   }

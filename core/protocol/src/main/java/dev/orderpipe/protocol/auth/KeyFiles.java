@@ -47,6 +47,16 @@ public final class KeyFiles {
     Directories.syncPath(clusterDirectory);
   }
 
+  /** Copies what {@code source} has in {@code operator.key}, if the shared key is revoked here. */
+  public void addMissingOperatorKey(KeyFiles source) throws IOException {
+    KeyFile file = getFile(Principals.OPERATOR);
+    KeyFile sourceFile = source.getFile(Principals.OPERATOR);
+    if (file.isMissing() && !sourceFile.isMissing()) {
+      file.writeKeys(sourceFile.readKeys());
+      Directories.syncPath(directory);
+    }
+  }
+
   /** Derives the missing keys of gateways 1 to {@code gatewayCount} from the node key. */
   public void addGatewayKeys(int gatewayCount) throws IOException {
     if (!Files.exists(getNodeKeyFile())) {

@@ -137,10 +137,13 @@ public final class KeyTable {
     return merge(other).equals(this);
   }
 
-  /** Returns the table for an unrelated node key: the same holders are revoked, all at issue 0. */
+  /**
+   * Returns the table for an unrelated node key, with all holders at issue 0. The same ones are
+   * revoked, except the shared operator key, without which no command could issue another.
+   */
   public KeyTable forNewNodeKey() {
     short[] newStates = new short[HOLDER_COUNT];
-    for (int principal = 0; principal < HOLDER_COUNT; principal++) {
+    for (int principal = Principals.OPERATOR + 1; principal < HOLDER_COUNT; principal++) {
       newStates[principal] = (short) (states[principal] % 2);
     }
     return new KeyTable(0, 0, newStates, names);

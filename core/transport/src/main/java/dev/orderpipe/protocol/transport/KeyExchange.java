@@ -186,10 +186,10 @@ public final class KeyExchange {
   private void requestKeys(
       KeyHandover created, int partition, int keyId, InetSocketAddress source) {
     List<Keyring> keyrings = listKeyringsWithout(keyId);
-handover = keyrings.isEmpty() ? null : created;
-handoverKeyId = keyId;
-HandoverRequest request = new HandoverRequest(created.createRequest(keyId));
-for (Keyring keyring : keyrings) {
+    handover = keyrings.isEmpty() ? null : created;
+    handoverKeyId = keyId;
+    HandoverRequest request = new HandoverRequest(created.createRequest(keyId));
+    for (Keyring keyring : keyrings) {
       KeyBundle own = keyring.getKeys();
       sendDatagram(
           new SlotDatagram(

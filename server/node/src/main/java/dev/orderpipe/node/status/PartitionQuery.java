@@ -104,8 +104,9 @@ final class PartitionQuery implements MessageHandler {
   }
 
   /** A monitor makes only such queries, so they must last until it has followed a rotation. */
-boolean isComplete() {
-return !transport.isFetchingKey() && nodes.stream().allMatch(node -> getAnswer(node.id()).isComplete());
+  boolean isComplete() {
+    return !transport.isFetchingKey()
+        && nodes.stream().allMatch(node -> getAnswer(node.id()).isComplete());
   }
 
   void addReportsTo(Map<NodeConfig, NodeReport> reports, ClusterConfig current) {

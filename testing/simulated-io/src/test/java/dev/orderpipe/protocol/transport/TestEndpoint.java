@@ -2,11 +2,13 @@ package dev.orderpipe.protocol.transport;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -32,7 +34,7 @@ final class TestEndpoint {
   private final Metrics metrics;
 
   TestEndpoint(Simulation simulation, TransportSettings settings, NodeId node, Key key) {
-    this(simulation.createProcess(node.toString()), settings, node, key);
+    this(startProcess(simulation, node.toString()), settings, node, key);
   }
 
   private TestEndpoint(Environment environment, TransportSettings settings, NodeId node, Key key) {
@@ -50,7 +52,7 @@ final class TestEndpoint {
   }
 
   TestEndpoint(Simulation simulation, int principal, Key... keys) {
-    Environment environment = simulation.createProcess("client");
+    Environment environment = startProcess(simulation, "client");
     metrics = environment.getMetrics();
     socket = new RecordingSocket(createAddress(NodeId.COUNT + principal));
     transport = Transport.forClients(environment, socket, SETTINGS, principal, List.of(keys));
@@ -105,5 +107,23 @@ final class TestEndpoint {
 
   long getRejectionCount(Rejection rejection) {
     return metrics.register(rejection.getMetricName()).get();
+  }
+
+  /** A process completes its workers' jobs only while it has an agent. */
+  private static Environment startProcess(Simulation simulation, String name) {
+    SimulatedProcess process = simulation.createProcess(name);
+    process.start(
+        new Agent() {
+          @Override
+          public int doWork(long nowNs) {
+            return 0;
+          }
+
+          @Override
+          public long getNextDeadlineNs() {
+            return Long.MAX_VALUE;
+          }
+        });
+    return process;
   }
 }

@@ -1,34 +1,36 @@
 package dev.orderpipe.simulator.site;
 
-import dev.orderpipe.protocol.AccountIds;
-import dev.orderpipe.protocol.record.AccountType;
-import java.util.ArrayList;
-import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.orderpipe.client.ClusterAccess;
-import dev.orderpipe.simulator.cluster.ClusterSpec;
-import dev.orderpipe.io.Disk;
-import dev.orderpipe.io.DiskFile;
-import java.time.Duration;
 import dev.orderpipe.client.Gateway;
 import dev.orderpipe.client.GatewaySettings;
-import java.io.IOException;
-import dev.orderpipe.protocol.auth.Key;
-import java.util.List;
-import dev.orderpipe.node.NodeHooks;
-import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
+import dev.orderpipe.io.Disk;
+import dev.orderpipe.io.DiskFile;
+import dev.orderpipe.node.NodeHooks;
+import dev.orderpipe.protocol.AccountIds;
+import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.record.AccountType;
+import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
+import dev.orderpipe.simulator.cluster.ClusterSpec;
+import dev.orderpipe.simulator.site.SimulatedSite.Template;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.orderpipe.simulator.site.SimulatedSite.Template;
-import dev.orderpipe.protocol.record.Side;
+
 /** Records every datagram and TCP message between production nodes and clients. */
 class WireSecrecyTest {
   private static final long ACCOUNT = AccountIds.parse("PLANTED7");
@@ -52,7 +54,8 @@ class WireSecrecyTest {
               return true;
             });
     Template template = new Template(simulation, nodeKey, spec.settingsByPartition().getFirst());
-    SimulatedSite primary = SimulatedSite.startPrimary(template, spec.config(), _ -> new NodeHooks() {});
+    SimulatedSite primary =
+        SimulatedSite.startPrimary(template, spec.config(), _ -> new NodeHooks() {});
     submitRequests(
         1,
         new Request().setOpenAccount(ACCOUNT, ID + "-0", AccountType.CREDIT),
@@ -62,10 +65,16 @@ class WireSecrecyTest {
     // A standby starts from the snapshots that a backup fetches too, and then follows the feed.
     SimulatedSite standby =
         SimulatedSite.createStandby(
-            template, spec.config(), SimulatedSite.createConfig(spec.config(), 1), _ -> new NodeHooks() {});
+            template,
+            spec.config(),
+            SimulatedSite.createConfig(spec.config(), 1),
+            _ -> new NodeHooks() {});
     standby.startAll();
     long sequence =
-        submitRequests(2, new Request().setDeposit(ACCOUNT, ID + "-3", 1), new Request().setOpenOrdersQuery(ACCOUNT, 0));
+        submitRequests(
+            2,
+            new Request().setDeposit(ACCOUNT, ID + "-3", 1),
+            new Request().setOpenOrdersQuery(ACCOUNT, 0));
     for (SiteNode node : primary.nodes()) {
       if (node.getId().slot() == 0) {
         node.losePower();
@@ -73,13 +82,18 @@ class WireSecrecyTest {
         node.startIfDown();
       }
     }
-    assertThat(simulation.runUntil(() -> primary.hasApplied(sequence) && standby.hasApplied(sequence), TIMEOUT)).isTrue();
+    assertThat(
+            simulation.runUntil(
+                () -> primary.hasApplied(sequence) && standby.hasApplied(sequence), TIMEOUT))
+        .isTrue();
 
     // The disks show that these bytes crossed the network, and that the search would find them.
     for (SimulatedSite site : List.of(primary, standby)) {
-      assertThat(findPlantedValues(readDisk(site.getGroup(Role.SEQUENCER).getFirst()))).containsExactly("account", "id");
+      assertThat(findPlantedValues(readDisk(site.getGroup(Role.SEQUENCER).getFirst())))
+          .containsExactly("account", "id");
     }
-    assertThat(findPlantedValues(readDisk(standby.getGroup(Role.RISK).getFirst()))).contains("account");
+    assertThat(findPlantedValues(readDisk(standby.getGroup(Role.RISK).getFirst())))
+        .contains("account");
     assertThat(findPlantedValues(datagrams.toByteArray())).isEmpty();
     assertThat(findPlantedValues(bulkMessages.toByteArray())).isEmpty();
   }

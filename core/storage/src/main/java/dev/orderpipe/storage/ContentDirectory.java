@@ -43,6 +43,9 @@ final class ContentDirectory {
   /** The lost files, and those of earlier processes that this one has not read in full. */
   private final Set<ContentHash> unverifiedHashes = ConcurrentHashMap.newKeySet();
 
+  /** The files that this process has received and not read since. The page cache has them. */
+  private final Set<ContentHash> unreadCopyHashes = ConcurrentHashMap.newKeySet();
+
   /** These files stay on the disk until they are replaced or unreferenced, but count as missing. */
   private final Set<ContentHash> unreadableHashes = new HashSet<>();
 
@@ -151,6 +154,7 @@ final class ContentDirectory {
   }
 
   private void recordLoss(ContentHash hash) {
+    unreadCopyHashes.remove(hash);
     completeHashes.remove(hash);
     unverifiedHashes.add(hash);
     corruptFileCount.incrementAndGet();
@@ -158,6 +162,15 @@ final class ContentDirectory {
 
   synchronized boolean contains(StoredFile file) {
     return completeHashes.contains(file.hash());
+  }
+
+  void recordReceipt(StoredFile file) {
+    unreadCopyHashes.add(file.hash());
+  }
+
+  /** Returns true once for a file that this process has received and verified. */
+  boolean takeReceipt(StoredFile file) {
+    return unreadCopyHashes.remove(file.hash()) && !isUnverified(file);
   }
 
   boolean isUnverified(StoredFile file) {
@@ -208,6 +221,7 @@ final class ContentDirectory {
   private synchronized void deleteIfUnpinned(ContentHash hash) throws IOException {
     if (!pinCounts.containsKey(hash)) {
       disk.delete(hash + COMPLETE_SUFFIX);
+      unreadCopyHashes.remove(hash);
       completeHashes.remove(hash);
       unreadableHashes.remove(hash);
     }

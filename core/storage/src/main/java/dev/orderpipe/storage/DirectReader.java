@@ -16,13 +16,15 @@ final class DirectReader implements Closeable {
   private final HashStream128 hash = ContentHash.createStream();
   private final Disk disk;
   private final RandomFileReader reader;
+  private final boolean isCached;
   private @Nullable DiskFile directSource;
 
   /** Includes the header. */
   private long position;
 
-  /** Takes ownership of {@code reader}. */
-  DirectReader(Disk disk, RandomFileReader reader) {
+  /** Takes ownership of {@code reader}. With {@code isCached} it uses the page cache after all. */
+  DirectReader(Disk disk, RandomFileReader reader, boolean isCached) {
+    this.isCached = isCached;
     this.disk = disk;
     this.reader = reader;
   }
@@ -48,7 +50,7 @@ final class DirectReader implements Closeable {
     ByteBuffer chunk = ByteBuffer.wrap(bytes, 0, (int) Math.min(bytes.length, remainingBytes));
     chunk.position(position == 0 ? FileHeader.LENGTH : 0);
     // A direct read cannot end inside a block.
-    int alignedBytes = chunk.limit() / Disk.BLOCK_SIZE * Disk.BLOCK_SIZE;
+    int alignedBytes = isCached ? 0 : chunk.limit() / Disk.BLOCK_SIZE * Disk.BLOCK_SIZE;
     if (alignedBytes > 0) {
       readAlignedBytes(bytes, chunk.position(), alignedBytes);
     }

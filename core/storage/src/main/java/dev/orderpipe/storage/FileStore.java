@@ -78,7 +78,9 @@ public final class FileStore {
 
   /** Opens {@code file} for sequential reading, with verification of its hash. */
   public StoredFileReader openReader(StoredFile file) throws IOException {
-    return new StoredFileReader(openDirectReader(file), readBuffers);
+    // A recovery that reads a received file from the device again would take a third longer.
+    boolean isCached = directory.takeReceipt(file);
+    return new StoredFileReader(new DirectReader(disk, openRandomReader(file), isCached), readBuffers);
   }
 
   /** Opens {@code file} for reads at any position. Only its header and length are verified. */
@@ -88,7 +90,7 @@ public final class FileStore {
 
   /** Reads all of {@code file}, and throws {@link CorruptFileException} unless it is intact. */
   public void verify(StoredFile file) throws IOException {
-    try (StoredFileReader reader = openReader(file)) {
+    try (StoredFileReader reader = new StoredFileReader(openDirectReader(file), readBuffers)) {
       reader.verifyToEnd();
     }
   }
@@ -151,6 +153,6 @@ public final class FileStore {
   }
 
   private DirectReader openDirectReader(StoredFile file) throws IOException {
-    return new DirectReader(disk, openRandomReader(file));
+    return new DirectReader(disk, openRandomReader(file), /* isCached= */ false);
   }
 }

@@ -92,6 +92,9 @@ public final class StoredFileWriter extends OutputStream {
           expected.toString(), "received " + file.length() + " bytes with hash " + file.hash());
     }
     directory.publish(target.getName(), file);
+    if (expected != null) {
+      directory.recordReceipt(file);
+    }
     releaseResources();
     return file;
   }

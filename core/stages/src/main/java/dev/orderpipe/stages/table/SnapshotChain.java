@@ -65,6 +65,7 @@ final class SnapshotChain {
   long loadFiles(List<StoredFile> files) throws IOException {
     readSnapshot(files);
     readers.forEach(TableReader::finishTable);
+    writers.forEach(TableWriter::markLoaded);
     files.forEach(store::pin);
     links.addAll(preloadedLinks);
     return links.isEmpty() ? 0 : links.getLast().checkpointNumber();

@@ -104,9 +104,10 @@ final class TableCapture {
 
   /**
    * Adds the rows that changed in the captured epoch to {@code target}, which has one mask per
-   * segment, and clears those of dropped segments. Returns the number of rows in all its masks.
+   * segment, and clears those of dropped segments. Returns the number of rows in the masks of
+   * its first {@code countedSegmentCount} segments.
    */
-  long moveChangesTo(Slabs target) {
+  long moveChangesTo(Slabs target, int countedSegmentCount) {
     int segmentCount = summary.getSegmentCount();
     long rowCount = 0;
     for (int segment = 0; segment < maskCount; segment++) {
@@ -115,7 +116,7 @@ final class TableCapture {
       long changes = RawMemory.getLong(source);
       long mask = segment < segmentCount ? RawMemory.getLong(address) | changes : 0;
       RawMemory.putLong(address, mask);
-      rowCount += Long.bitCount(mask);
+      rowCount += segment < countedSegmentCount ? Long.bitCount(mask) : 0;
       if (changes != 0) {
         RawMemory.putLong(source, 0);
       }

@@ -28,6 +28,9 @@ final class TableWriter {
 
   private TableSummary summary = TableSummary.EMPTY;
 
+  /** That of the newest file. Later segments are appended, and supersede nothing. */
+  private int savedSegmentCount;
+
   @SuppressWarnings("unused") // Keeps the compiler from removing the loads.
   private long sink;
 
@@ -40,10 +43,10 @@ final class TableWriter {
     unsavedMasks = new Slabs(table.getSharedState().memory, Long.BYTES);
   }
 
-  /** Starts on a new capture, and returns the number of longs in its unsaved rows. */
+  /** Starts on a new capture, and returns about the number of longs that it supersedes in the chain. */
   long collectChanges() {
     summary = capture.getSummary();
-    return capture.moveChangesTo(unsavedMasks) * columnCount;
+    return capture.moveChangesTo(unsavedMasks, savedSegmentCount) * columnCount;
   }
 
   /** Returns the number of longs in all captured rows. */
@@ -72,7 +75,12 @@ final class TableWriter {
     return blockHashes.getSum();
   }
 
+  void markLoaded() {
+    savedSegmentCount = Math.ceilDiv(table.getRowCount(), SEGMENT_ROWS);
+  }
+
   void markSaved() {
+    savedSegmentCount = summary.getSegmentCount();
     for (int segment = 0; segment < summary.getSegmentCount(); segment++) {
       RawMemory.putLong(unsavedMasks.getUnitAddress(segment), 0);
     }

@@ -54,7 +54,7 @@ class TableCaptureTest {
     TableCapture capture = table.getCapture();
     long[] rows = new long[Rows.SEGMENT_ROWS * COLUMN_COUNT];
     long hash = 0;
-    capture.moveChangesTo(changeMasks);
+    capture.moveChangesTo(changeMasks, 0);
     for (int segment = 0; segment < capture.getSummary().getSegmentCount(); segment++) {
       int firstRow = segment * Rows.SEGMENT_ROWS;
       int rowCount = capture.getSummary().countRows(segment);

@@ -151,6 +151,16 @@ class TableSetTest {
   }
 
   @Test
+  void appendedRowsAreWrittenOnce() {
+    IntStream.rangeClosed(1, KEY_COUNT).forEach(key -> table.setValue(key, key));
+    long fullBytes = writeSnapshot(table, () -> {}).getLast().length();
+
+    IntStream.rangeClosed(1, KEY_COUNT / 2).forEach(key -> table.setValue(KEY_COUNT + key, key));
+
+    assertThat(writeSnapshot(table, () -> {}).getLast().length()).isLessThan(fullBytes * 6 / 10);
+  }
+
+  @Test
   void everyChainLoadsAfterFailedAndSkippedSnapshotsAndClearing() throws IOException {
     for (int round = 0; round < 300; round++) {
       table.getTables().countCheckpoint();

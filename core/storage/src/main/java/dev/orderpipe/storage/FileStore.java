@@ -80,7 +80,8 @@ public final class FileStore {
   public StoredFileReader openReader(StoredFile file) throws IOException {
     // A recovery that reads a received file from the device again would take a third longer.
     boolean isCached = directory.takeReceipt(file);
-    return new StoredFileReader(new DirectReader(disk, openRandomReader(file), isCached), readBuffers);
+    return new StoredFileReader(
+        new DirectReader(disk, openRandomReader(file), isCached), readBuffers);
   }
 
   /** Opens {@code file} for reads at any position. Only its header and length are verified. */

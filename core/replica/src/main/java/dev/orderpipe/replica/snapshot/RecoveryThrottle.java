@@ -41,6 +41,7 @@ public final class RecoveryThrottle {
   private long bytesPerSecond;
   private int growthPerSecond;
   private long nextChunkNs;
+  private boolean hasStarted;
   private boolean hasDelayedChunk;
   private long pauseStartNs;
   private long pauseEndNs;
@@ -54,6 +55,7 @@ public final class RecoveryThrottle {
   }
 
   void restart() {
+    hasStarted = false;
     bytesPerSecond = minBytesPerSecond;
     growthPerSecond = INITIAL_GROWTH_PER_SECOND;
   }
@@ -120,8 +122,9 @@ public final class RecoveryThrottle {
 
   void recordChunk(int length, long nowNs) {
     nextChunkNs =
-        Math.max(nextChunkNs, nowNs - MAX_CREDIT_NS)
+        Math.max(nextChunkNs, hasStarted ? nowNs - MAX_CREDIT_NS : nowNs)
             + TimeUnit.SECONDS.toNanos(length) / bytesPerSecond;
+    hasStarted = true;
     // A rate that limits nothing must not grow, or halving it would have no effect.
     if (hasDelayedChunk) {
       bytesPerSecond =

@@ -104,8 +104,8 @@ final class TableCapture {
 
   /**
    * Adds the rows that changed in the captured epoch to {@code target}, which has one mask per
-   * segment, and clears those of dropped segments. Returns the number of rows in the masks of
-   * its first {@code countedSegmentCount} segments.
+   * segment, and clears those of dropped segments. Returns the number of rows in the masks of its
+   * first {@code countedSegmentCount} segments.
    */
   long moveChangesTo(Slabs target, int countedSegmentCount) {
     int segmentCount = summary.getSegmentCount();

@@ -43,7 +43,9 @@ final class TableWriter {
     unsavedMasks = new Slabs(table.getSharedState().memory, Long.BYTES);
   }
 
-  /** Starts on a new capture, and returns about the number of longs that it supersedes in the chain. */
+  /**
+   * Starts on a new capture, and returns about the number of longs that it supersedes in the chain.
+   */
   long collectChanges() {
     summary = capture.getSummary();
     return capture.moveChangesTo(unsavedMasks, savedSegmentCount) * columnCount;

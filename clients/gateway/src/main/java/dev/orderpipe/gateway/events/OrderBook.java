@@ -3,6 +3,7 @@ package dev.orderpipe.gateway.events;
 import dev.orderpipe.io.Invariants;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -23,8 +24,8 @@ final class OrderBook {
   private final FieldCodec codec = new FieldCodec();
   private final OrderEvent previous = new OrderEvent();
   private final OrderEvent moved = new OrderEvent();
+  private final AtomicLong evictedOrderCount = new AtomicLong();
   private long openBytes;
-  private volatile long evictedOrderCount;
 
   /** Indexes the records of {@code ring}. */
   OrderBook(EventRing ring) {
@@ -55,7 +56,7 @@ final class OrderBook {
 
   /** Returns the number of open orders that were forgotten for lack of space. Thread-safe. */
   long getEvictedOrderCount() {
-    return evictedOrderCount;
+    return evictedOrderCount.get();
   }
 
   void readEvent(long offset, OrderEvent target) {
@@ -192,7 +193,7 @@ final class OrderBook {
         moved.previousOffset = offset;
         appendEvent(moved);
       } else {
-        evictedOrderCount = evictedOrderCount + (moved.isOpen() ? 1 : 0);
+        evictedOrderCount.addAndGet(moved.isOpen() ? 1 : 0);
         unindexOrder(moved, offset, /* isReplaced= */ false);
       }
     }

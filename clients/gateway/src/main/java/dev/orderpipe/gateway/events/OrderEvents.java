@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
@@ -50,11 +51,11 @@ public final class OrderEvents {
   private final AtomicLongArray silenceDeadlinesNs =
       new AtomicLongArray(EventRing.MAX_PARTITION_COUNT);
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final AtomicLong resetCount = new AtomicLong();
   private final OrderProjection projection;
   private final Clock clock;
   private @Nullable OrderFilter filter;
   private long filterVersion;
-  private volatile long resetCount;
 
   public OrderEvents(EventRing ring, Supplier<PartitionMap> partitions, Clock clock) {
     this.partitions = partitions;
@@ -128,7 +129,7 @@ public final class OrderEvents {
 
   /** Changes when the book starts anew, after which sequence numbers may repeat. */
   public long getResetCount() {
-    return resetCount;
+    return resetCount.get();
   }
 
   public long getEvictedOrderCount() {
@@ -285,7 +286,7 @@ public final class OrderEvents {
     }
     filter = null;
     filterVersion++;
-    resetCount = resetCount + 1;
+    resetCount.incrementAndGet();
     for (Subscription subscription : listSubscriptions()) {
       subscription.isComplete = false;
       subscription.completionOffset = Long.MAX_VALUE;

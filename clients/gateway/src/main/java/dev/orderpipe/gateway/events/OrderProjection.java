@@ -23,6 +23,7 @@ import dev.orderpipe.protocol.record.TimeInForce;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -74,9 +75,7 @@ final class OrderProjection {
     while (matches.nextRecord()) {
       record = matches.getRecord();
       reason =
-          Reason.fromCode(matches.getReasonCode()) instanceof Reason known
-              ? known
-              : Reason.MALFORMED;
+          Objects.requireNonNull(Reason.fromCode(matches.getReasonCode()), "the reason is unknown");
       book.reserveBytes(OrderEvent.MAX_ENCODED_BYTES);
       applyRecord();
     }

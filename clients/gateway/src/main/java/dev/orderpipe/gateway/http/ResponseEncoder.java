@@ -29,14 +29,15 @@ final class ResponseEncoder {
   /** The body has no length, and ends with the connection. */
   static ByteBuf encodeStreamHead(ByteBufAllocator allocator) {
     String head =
-        "HTTP/1.1 200 OK\r\n"
-            + "date: %s\r\n"
-            + "content-type: %s\r\n"
-            + "cache-control: no-store\r\n"
-            + "connection: close\r\n\r\n";
-    return allocator
-        .ioBuffer()
-        .writeBytes(head.formatted(formatDate(), EventStream.CONTENT_TYPE).getBytes(ISO_8859_1));
+        String.join(
+            "\r\n",
+            "HTTP/1.1 200 OK",
+            "date: " + formatDate(),
+            "content-type: " + EventStream.CONTENT_TYPE,
+            "cache-control: no-store",
+            "connection: close",
+            "\r\n");
+    return allocator.ioBuffer().writeBytes(head.getBytes(ISO_8859_1));
   }
 
   /** The response to a HEAD request has the length of the body that it omits. */

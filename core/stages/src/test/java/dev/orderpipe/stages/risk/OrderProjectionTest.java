@@ -143,7 +143,7 @@ class OrderProjectionTest {
   }
 
   private void applyCommand(String id, int draw) throws IOException {
-    long account = 1 + random.nextInt(2);
+    long account = 1L + random.nextInt(2);
     int operator = Sessions.FIRST_OPERATOR;
     switch (draw) {
       case 0 -> applyRecord(new Request().setMassCancel(account, id).setTradingDay(DATE), 1);

@@ -59,8 +59,7 @@ final class ClientReports {
 
   private final SentReports sentReports = new SentReports();
   private final Deque<Exchange> heldExchanges = new ArrayDeque<>(2);
-  private final LongPredicate isPassed =
-      position -> hasPassed(ExecIds.getPartition(position), ExecIds.getSequence(position));
+  private final LongPredicate isPassed = this::hasPassedPosition;
 
   /** The route of the Logon, and by {@link KnownOrders#hashOrder} those that differ from it. */
   private ReplyRoute logonRoute = ReplyRoute.NONE;
@@ -204,6 +203,10 @@ final class ClientReports {
   /** Returns whether the client has every change through {@code sequence} that the book has. */
   boolean hasPassed(int partition, long sequence) {
     return laggingCursor == null && sequence <= router.getPassedSequence(partition);
+  }
+
+  private boolean hasPassedPosition(long position) {
+    return hasPassed(ExecIds.getPartition(position), ExecIds.getSequence(position));
   }
 
   boolean hasHistory() {

@@ -91,10 +91,11 @@ final class MassStatus {
   }
 
   static boolean isRequestedBy(InboundMessage message) {
-    return message.getType() == FIX44MsgTypes.OrderStatusRequest
-        ? message.findValue(FIX44Tags.OrderID) instanceof FieldValue id
-            && id.contentEquals(ALL_ORDERS_ID)
-        : message.getTypeText().contentEquals(MESSAGE_TYPE);
+    if (message.getType() != FIX44MsgTypes.OrderStatusRequest) {
+      return message.getTypeText().contentEquals(MESSAGE_TYPE);
+    }
+    FieldValue orderId = message.findValue(FIX44Tags.OrderID);
+    return orderId != null && orderId.contentEquals(ALL_ORDERS_ID);
   }
 
   boolean isFinished() {

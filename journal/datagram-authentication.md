@@ -1,5 +1,7 @@
 # Authenticating datagrams
 
+Messages are now also [encrypted](encryption.md), and [formats](../docs/formats.md#packets) has the current envelope.
+
 ## Problem
 
 Every datagram needs a standard MAC. A request's bytes are signed or verified 47 times on their way
@@ -8,7 +10,7 @@ allocating.
 
 ## Algorithms
 
-`MacBenchmark`, one run on an 8-core AMD EPYC VM with SHA and AES instructions. Microseconds per tag:
+`MacBenchmark` (since replaced by `CipherBenchmark`), one run on an 8-core AMD EPYC VM with SHA and AES instructions. Microseconds per tag:
 
 | Algorithm | 128 B | 1,456 B | 8,000 B | 60,000 B | Garbage per tag |
 |---|--:|--:|--:|--:|--:|

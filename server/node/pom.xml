@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>dev.orderpipe</groupId>
+      <artifactId>orderpipe-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.orderpipe</groupId>
       <artifactId>orderpipe-recorder</artifactId>
     </dependency>
     <dependency>

@@ -1,6 +1,9 @@
 package dev.orderpipe.simulator;
 
 import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.node.keys.KeyHolders;
+import dev.orderpipe.node.keys.KeyHolders.Holder;
+import dev.orderpipe.node.keys.KeyRotation;
 import dev.orderpipe.protocol.auth.KeyBundle;
 import dev.orderpipe.protocol.auth.KeyChange;
 import dev.orderpipe.protocol.auth.Principals;
@@ -18,9 +21,6 @@ import dev.orderpipe.simulator.keys.SimulatedKeyCommand;
 import dev.orderpipe.simulator.site.SimulatedSite;
 import dev.orderpipe.simulator.site.SimulatedSite.Template;
 import dev.orderpipe.simulator.site.SiteFaults.Target;
-import dev.orderpipe.supervisor.keys.KeyHolders;
-import dev.orderpipe.supervisor.keys.KeyHolders.Holder;
-import dev.orderpipe.supervisor.keys.KeyRotation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

@@ -2,10 +2,10 @@ package dev.orderpipe.cli.keys;
 
 import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.io.Invariants;
+import dev.orderpipe.node.keys.KeyHolders.Holder;
 import dev.orderpipe.protocol.auth.KeyChange;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
-import dev.orderpipe.supervisor.keys.KeyHolders.Holder;
 import dev.orderpipe.supervisor.support.CommandException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

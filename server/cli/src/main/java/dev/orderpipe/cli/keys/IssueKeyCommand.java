@@ -1,8 +1,8 @@
 package dev.orderpipe.cli.keys;
 
+import dev.orderpipe.node.keys.KeyHolders;
 import dev.orderpipe.protocol.auth.KeyFiles;
 import dev.orderpipe.protocol.auth.Keyring;
-import dev.orderpipe.supervisor.keys.KeyHolders;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;

@@ -1,7 +1,7 @@
 package dev.orderpipe.cli.keys;
 
+import dev.orderpipe.node.keys.KeyHolders;
 import dev.orderpipe.protocol.auth.KeyFiles;
-import dev.orderpipe.supervisor.keys.KeyHolders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.concurrent.Callable;

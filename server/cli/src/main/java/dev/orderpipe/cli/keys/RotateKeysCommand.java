@@ -1,9 +1,9 @@
 package dev.orderpipe.cli.keys;
 
+import dev.orderpipe.node.keys.KeyRotation;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.supervisor.Ports;
-import dev.orderpipe.supervisor.keys.KeyRotation;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetAddress;

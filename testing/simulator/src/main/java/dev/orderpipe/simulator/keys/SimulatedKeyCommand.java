@@ -1,12 +1,12 @@
 package dev.orderpipe.simulator.keys;
 
+import dev.orderpipe.node.keys.KeyConnection;
+import dev.orderpipe.node.keys.KeyProcedureException;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.check.CheckFailure;
 import dev.orderpipe.simulator.cluster.SimulatedCluster;
-import dev.orderpipe.supervisor.keys.KeyConnection;
-import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -55,17 +55,18 @@ public final class SimulatedKeyCommand {
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       try {
         return runOnce(hosts.get(attempt % hosts.size()), procedure);
-      } catch (Crash | CommandException e) {
+      } catch (Crash | KeyProcedureException e) {
         LOG.info("The command ended: {}", e.toString());
         cluster.getCounts().countEvent("simulator_repeated_key_commands_total");
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
       }
     }
     throw new CheckFailure(
         SimulatedKeyCommand.class, "the command failed " + MAX_ATTEMPT_COUNT + " times");
   }
 
-  /** Throws the procedure's {@link CommandException}. */
-  public <T> T runOnce(InetAddress host, Procedure<T> procedure) {
+  private <T> T runOnce(InetAddress host, Procedure<T> procedure) throws IOException {
     SimulatedProcess started = simulation.createProcess(PROCESS_NAME);
     process = started;
     try (KeyConnection connection =
@@ -77,8 +78,6 @@ public final class SimulatedKeyCommand {
             (_, condition) -> runUntil(started, condition))) {
       started.start(connection);
       return procedure.runProcedure(connection);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     } finally {
       started.crash();
     }

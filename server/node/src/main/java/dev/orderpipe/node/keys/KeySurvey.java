@@ -1,4 +1,4 @@
-package dev.orderpipe.supervisor.keys;
+package dev.orderpipe.node.keys;
 
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.DatagramSocket;

@@ -1,7 +1,8 @@
-package dev.orderpipe.supervisor.keys;
+package dev.orderpipe.node.keys;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.orderpipe.node.keys.KeySurvey.Machine;
 import dev.orderpipe.protocol.auth.KeyBundle;
 import dev.orderpipe.protocol.auth.KeyChange;
 import dev.orderpipe.protocol.auth.KeyChange.Action;
@@ -9,8 +10,6 @@ import dev.orderpipe.protocol.auth.KeyTable;
 import dev.orderpipe.protocol.auth.Keyring;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.slot.KeyMessage.Status;
-import dev.orderpipe.supervisor.keys.KeySurvey.Machine;
-import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayList;
@@ -59,7 +58,7 @@ public final class KeyRotation {
 
     List<String> obstacles = listObstacles(generation, hasKey);
     if (!obstacles.isEmpty() && !force) {
-      throw CommandException.forFailure(
+      throw new KeyProcedureException(
           "the old keys are still valid, because %s. Repeat the command later, or pass --force to lock those out"
               .formatted(String.join(", and ", obstacles)));
     }
@@ -71,10 +70,10 @@ public final class KeyRotation {
     report.accept("Retired all earlier keys.");
   }
 
-  static void checkCurrent(KeyBundle nodeKeys) {
+  static void checkCurrent(KeyBundle nodeKeys) throws KeyProcedureException {
     int active = nodeKeys.table().getActiveGeneration();
     if (!nodeKeys.keys().containsKey(active)) {
-      throw CommandException.forFailure(
+      throw new KeyProcedureException(
           "this keys/node.key lacks the active generation " + active + ". Copy it from a server");
     }
   }
@@ -98,7 +97,7 @@ public final class KeyRotation {
     }
     if (!isUnfinished || highest > newest) {
       if (keys.keys().size() >= MAX_KEY_COUNT) {
-        throw CommandException.forFailure(
+        throw new KeyProcedureException(
             "keys/node.key has " + MAX_KEY_COUNT + " keys, which is the limit");
       }
       newest = highest + 1;

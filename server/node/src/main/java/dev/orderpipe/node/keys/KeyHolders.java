@@ -1,4 +1,4 @@
-package dev.orderpipe.supervisor.keys;
+package dev.orderpipe.node.keys;
 
 import dev.orderpipe.client.Result;
 import dev.orderpipe.protocol.Limits;
@@ -6,7 +6,6 @@ import dev.orderpipe.protocol.auth.KeyChange;
 import dev.orderpipe.protocol.auth.KeyChange.Action;
 import dev.orderpipe.protocol.auth.KeyTable;
 import dev.orderpipe.protocol.auth.Principals;
-import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,10 +38,10 @@ public record KeyHolders(KeyConnection connection) {
             : findOperator(table, holder.name())
                 .orElseThrow(
                     () ->
-                        CommandException.forFailure(
+                        new KeyProcedureException(
                             "no operator with the name " + holder.name() + " has had a key"));
     if (principal == connection.getOperatorPrincipal()) {
-      throw CommandException.forFailure(
+      throw new KeyProcedureException(
           "an operator cannot revoke the key that the command uses. Pass --operator with another"
               + " one, which 'orderpipe issue-key --named-operator' creates");
     }
@@ -67,18 +66,16 @@ public record KeyHolders(KeyConnection connection) {
     KeyTable table = connection.queryTable();
     KeyRotation.checkCurrent(connection.getNodeKeys().getKeys());
     int principal =
-        holder.name().isEmpty()
-            ? holder.principal()
-            : findOperator(table, holder.name()).orElseGet(() -> selectFreeOperator(table));
+        holder.name().isEmpty() ? holder.principal() : selectOperator(table, holder.name());
     int issue = table.getIssue(principal) + (table.isRevoked(principal) ? 1 : 0);
     if (issue > KeyTable.MAX_ISSUE) {
-      throw CommandException.forFailure(
+      throw new KeyProcedureException(
           "%s has had all its %d keys".formatted(Principals.describePrincipal(principal), issue));
     }
     LoggedChange logged = applyChange(new KeyChange(Action.ISSUE, principal, issue, holder.name()));
     KeyTable current = connection.getNodeKeys().getKeys().table();
     if (current.isRevoked(principal, issue) || !current.getName(principal).equals(holder.name())) {
-      throw CommandException.forFailure(
+      throw new KeyProcedureException(
           "another command has changed the same key meanwhile. Repeat this one");
     }
     return logged;
@@ -94,15 +91,19 @@ public record KeyHolders(KeyConnection connection) {
     return table.findOperators(name).stream().min(Comparator.comparing(table::isRevoked));
   }
 
-  /** Prefers a number that nobody has had. */
-  private static int selectFreeOperator(KeyTable table) {
+  /** For a new name, prefers a number that nobody has had. */
+  private static int selectOperator(KeyTable table, String name) throws KeyProcedureException {
+    Optional<Integer> known = findOperator(table, name);
+    if (known.isPresent()) {
+      return known.get();
+    }
     return IntStream.range(Principals.FIRST_NAMED_OPERATOR, Principals.CLIENT_COUNT)
         .boxed()
         .filter(principal -> table.getName(principal).isEmpty() || table.isRevoked(principal))
         .min(Comparator.comparing(table::isRevoked))
         .orElseThrow(
             () ->
-                CommandException.forFailure(
+                new KeyProcedureException(
                     Limits.MAX_NAMED_OPERATORS
                         + " operators have a key, which is the limit. Revoke one first"));
   }

@@ -1,4 +1,4 @@
-package dev.orderpipe.supervisor.keys;
+package dev.orderpipe.node.keys;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +10,8 @@ import dev.orderpipe.client.Result;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Invariants;
+import dev.orderpipe.node.keys.KeySurvey.Machine;
+import dev.orderpipe.node.keys.KeySurvey.Target;
 import dev.orderpipe.node.split.SplitClient;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
@@ -22,9 +24,6 @@ import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.slot.KeyMessage.Status;
 import dev.orderpipe.protocol.transport.KeyExchange;
-import dev.orderpipe.supervisor.keys.KeySurvey.Machine;
-import dev.orderpipe.supervisor.keys.KeySurvey.Target;
-import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -107,7 +106,7 @@ public final class KeyConnection implements Agent, AutoCloseable {
     awaitAnswers(keyring.getKeys().getSendingGeneration(), _ -> true);
     checkOperatorKey();
     if (listAnswers().isEmpty()) {
-      throw CommandException.forFailure(
+      throw new KeyProcedureException(
           "no node answers: the cluster is stopped or unreachable, or the keys in this directory"
               + " are retired");
     }
@@ -134,7 +133,7 @@ public final class KeyConnection implements Agent, AutoCloseable {
       }
       checkOperatorKey();
       if (getNowNs() > deadlineNs) {
-        throw CommandException.forFailure(
+        throw new KeyProcedureException(
             "not every partition has confirmed \"%s\" (%s). It is safe to repeat the command"
                 .formatted(change.describeChange(), refusal));
       }
@@ -165,7 +164,7 @@ public final class KeyConnection implements Agent, AutoCloseable {
       throws IOException {
     if (!awaitAnswers(generation, condition)) {
       Target target = findPendingTarget(condition).orElseThrow();
-      throw CommandException.forFailure(
+      throw new KeyProcedureException(
           ("the process at %s:%d %s; see its log. If its keys directory is read-only, copy"
                   + " keys/node.key there. It is safe to repeat the command")
               .formatted(
@@ -251,9 +250,9 @@ public final class KeyConnection implements Agent, AutoCloseable {
   }
 
   /** The survey would miss the machines of the other partitions. */
-  private void checkPartitionCount() {
+  private void checkPartitionCount() throws KeyProcedureException {
     if (hasNodeKeys() && gateway.getPartitionCount() > config.getPartitionCount()) {
-      throw CommandException.forFailure(
+      throw new KeyProcedureException(
           "the cluster has %d partitions, but this cluster.toml has %d. Copy it from a server, and repeat the command"
               .formatted(gateway.getPartitionCount(), config.getPartitionCount()));
     }

@@ -30,8 +30,8 @@ import picocli.CommandLine.Parameters;
 /**
  * Loads a broker's state into a test cluster through the client library: named cash accounts with a
  * balance and two positions each, and two good-till-cancelled sells per five accounts. Every
- * request must be accepted. The accounts of {@code bench --traffic brokerage} are scattered among
- * the others.
+ * request must be accepted. The accounts of {@code bench} are scattered among the others: a
+ * fiftieth is named, for its brokerage traffic, and a fiftieth is numbered.
  */
 @Command(name = "start-of-day", mixinStandardHelpOptions = true)
 public final class StartOfDayLoad implements Callable<Integer> {
@@ -42,6 +42,9 @@ public final class StartOfDayLoad implements Callable<Integer> {
 
   /** Exceeds every account count, so multiplying by it permutes the accounts. */
   private static final long PRIME = 2_654_435_761L;
+
+  /** Covers 30 ms at 500,000 requests/s, because snapshots delay the log's writes. */
+  private static final int MAX_PENDING_REQUESTS_PER_THREAD = 16_384;
 
   /** Each step needs the previous one's requests to be applied. */
   private enum Step {
@@ -55,7 +58,7 @@ public final class StartOfDayLoad implements Callable<Integer> {
   private Path directory = Path.of(".");
 
   @Option(names = "--threads", description = "Each has one gateway, from 1 on.")
-  private int threadCount = 4;
+  private int threadCount = 6;
 
   private int accountCount;
 
@@ -101,17 +104,20 @@ public final class StartOfDayLoad implements Callable<Integer> {
     return 0;
   }
 
-  /** The first fiftieth of the numbers is left to {@code bench}, which gives them 4 positions. */
+  /**
+   * Returns the size of each of the two parts of {@code bench}. It gives a named account 4
+   * positions.
+   */
   private int countActiveAccounts() {
     return accountCount / 50;
   }
 
   private int countRequests(Step step) {
-    int passiveCount = accountCount - countActiveAccounts();
+    int passiveCount = accountCount - 2 * countActiveAccounts();
     return switch (step) {
       case ACCOUNTS -> accountCount;
       case BALANCES -> passiveCount;
-      case POSITIONS -> 2 * passiveCount - countActiveAccounts();
+      case POSITIONS -> 2 * passiveCount;
       case ORDERS -> accountCount / 5 * 2;
     };
   }
@@ -121,29 +127,34 @@ public final class StartOfDayLoad implements Callable<Integer> {
     Request request = new Request();
     loop.startInBackground(
         new BulkRequests(
-            loop.getGateways(),
-            () -> count,
-            index ->
-                setContent(request, step, index * threadCount + thread).setTradingDay(tradingDay),
-            (index, result) ->
-                Invariants.check(
-                    result.getReason() == Reason.OK,
-                    "a request of the load is accepted",
-                    index,
-                    result.getReason().code())));
+                loop.getGateways(),
+                () -> count,
+                index ->
+                    setContent(request, step, index * threadCount + thread)
+                        .setTradingDay(tradingDay),
+                (index, result) ->
+                    Invariants.check(
+                        result.getReason() == Reason.OK,
+                        "a request of the load is accepted",
+                        index,
+                        result.getReason().code()))
+            .setMaxPendingCount(MAX_PENDING_REQUESTS_PER_THREAD));
+  }
+
+  private Request setOpening(Request request, int number) {
+    int numberedAccount = number - countActiveAccounts();
+    return numberedAccount >= 1 && numberedAccount <= countActiveAccounts()
+        ? request.setDeposit(numberedAccount, "open", Money.UNIT)
+        : request.setOpenAccount(Brokerage.toAccountId(number), "open", AccountType.CASH);
   }
 
   /** The steps after the first visit the accounts in another order than that of their rows. */
   private Request setContent(Request request, Step step, int index) {
-    int number = countActiveAccounts() + 1 + (step == Step.POSITIONS ? index / 2 : index);
+    int number = 2 * countActiveAccounts() + 1 + (step == Step.POSITIONS ? index / 2 : index);
     long account = Brokerage.toAccountId(number);
     int hash = Hashing.hash(number) >>> 1;
     return switch (step) {
-      case ACCOUNTS ->
-          request.setOpenAccount(
-              Brokerage.toAccountId(1 + (int) (index * PRIME % accountCount)),
-              "open",
-              AccountType.CASH);
+      case ACCOUNTS -> setOpening(request, 1 + (int) (index * PRIME % accountCount));
       case BALANCES -> request.setBalance(account, "balance", hash % 100_000 * Money.UNIT);
       case POSITIONS ->
           request.setPosition(

@@ -23,6 +23,7 @@ public final class BulkRequests implements RequestSource {
   private final IntFunction<Request> requestsByIndex;
   private final ResultHandler handler;
   private final IntArrayQueue failedIndexes = new IntArrayQueue(-1);
+  private int maxPendingCount = MAX_PENDING_REQUESTS;
   private int nextIndex;
   private int answeredCount;
   private int pendingCount;
@@ -42,6 +43,12 @@ public final class BulkRequests implements RequestSource {
     this.count = count;
     this.requestsByIndex = requestsByIndex;
     this.handler = handler;
+  }
+
+  /** Returns this object. */
+  public BulkRequests setMaxPendingCount(int count) {
+    maxPendingCount = count;
+    return this;
   }
 
   @Override
@@ -73,7 +80,7 @@ public final class BulkRequests implements RequestSource {
   @Override
   public long getNextDeadlineNs() {
     boolean canSubmit =
-        answeredCount + pendingCount < count.getAsInt() && pendingCount < MAX_PENDING_REQUESTS;
+        answeredCount + pendingCount < count.getAsInt() && pendingCount < maxPendingCount;
     return canSubmit ? retryTimeNs : Long.MAX_VALUE;
   }
 

@@ -1,5 +1,8 @@
 package dev.orderpipe.simulator.split;
 
+import org.jspecify.annotations.Nullable;
+import java.io.UncheckedIOException;
+
 import dev.orderpipe.node.NodeHooks;
 import dev.orderpipe.node.split.ChildSeeder;
 import dev.orderpipe.node.split.SplitLayout;
@@ -35,7 +38,9 @@ final class SimulatedChild {
   private final boolean hasFaults;
   private int startedSlotCount;
 
-  /** Interrupts a copy, as a loss of power would. */
+  private record Seeding(SimulatedProcess process, ChildSeeder seeder) {}
+
+/** Interrupts a copy, as a loss of power would. */
   private static final class SeederCrash extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
@@ -53,8 +58,7 @@ final class SimulatedChild {
             layout.getNodeConfig(),
             layout.pending().child(),
             hooks);
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      scheduleSeed(slot);
+    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) { scheduleSeed(slot, null);
     }
   }
 
@@ -74,36 +78,19 @@ final class SimulatedChild {
     site.nodes().forEach(SiteNode::retire);
   }
 
-  private void scheduleSeed(int slot) {
+  /** {@code running} is null unless the process of the previous attempt is still alive. */ private void scheduleSeed(int slot, @Nullable Seeding running) {
     simulation.schedule(
-        Duration.ofMillis(random.nextInt(1, MAX_SEED_DELAY_MS)), () -> seedSlot(slot));
+        Duration.ofMillis(random.nextInt(1, MAX_SEED_DELAY_MS)), () -> seedSlot(slot, running == null ? startSeeding(slot) : running));
   }
 
-  private void seedSlot(int slot) {
-    List<SiteNode> nodes =
-        site.nodes().stream().filter(node -> node.getId().slot() == slot).toList();
-    if (nodes.getFirst().isRetired()) {
-      return;
-    }
-    SimulatedProcess process = simulation.createProcess(nodes.getFirst().getName());
-    try {
-      ChildSeeder seeder = new ChildSeeder(process, layout, slot, nodeKey);
-      seeder.seedNodes(
-          role -> nodes.get(role.index()).getDataDisk(),
-          _ -> {
-            if (hasFaults && random.nextInt(40) == 0) {
-              throw new SeederCrash();
-            }
-          });
-      process.crash();
-      nodes.forEach(SiteNode::startIfDown);
-      startedSlotCount++;
-    } catch (IOException | SeederCrash e) {
-      LOG.info(
-          "Slot {} of partition {} has no seed: {}", slot, layout.pending().child(), e.toString());
-      process.crash();
-      nodes.forEach(node -> node.getDataDisk().losePower());
-      scheduleSeed(slot);
-    }
-  }
-}
+  private Seeding startSeeding(int slot) {
+SimulatedProcess process = simulation.createProcess(listNodes(slot).getFirst().getName());
+try { return new Seeding(process, new ChildSeeder(process, layout, slot, nodeKey)); } catch (IOException e) { throw new UncheckedIOException(e); } }
+
+private List<SiteNode> listNodes(int slot) { return site.nodes().stream().filter(node -> node.getId().slot() == slot).toList(); }
+
+private void seedSlot(int slot, Seeding seeding) { List<SiteNode> nodes = listNodes(slot); if (nodes.getFirst().isRetired()) { seeding.process().crash(); return; }
+    try { seeding.seeder().seedNodes(role -> nodes.get(role.index()).getDataDisk(), _ -> { if (hasFaults && random.nextInt(40) == 0) { throw new SeederCrash(); } });
+seeding.process().crash(); nodes.forEach(SiteNode::startIfDown); startedSlotCount++;
+} catch (IOException e) { LOG.info("Slot {} of partition {} has no seed: {}", slot, layout.pending().child(), e.toString()); scheduleSeed(slot, seeding);
+} catch (SeederCrash _) { seeding.process().crash(); nodes.forEach(node -> node.getDataDisk().losePower()); scheduleSeed(slot, null); } } }

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class SimulatedSplitCommand implements SplitProcedure.Listener {
   public static final String PROCESS_NAME = "split-command";
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(180);
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final Logger LOG = LoggerFactory.getLogger(SimulatedSplitCommand.class);
 
   private final Simulation simulation;

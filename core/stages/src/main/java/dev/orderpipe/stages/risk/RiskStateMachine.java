@@ -1,5 +1,7 @@
 package dev.orderpipe.stages.risk;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.partition.SplitCommit;
@@ -23,7 +25,8 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** The risk stage: decides new requests and operator commands, and answers queries. */
-public final class RiskStateMachine implements StateMachine {
+public final class RiskStateMachine implements StateMachine { public static final String PREPARED_SPLITS_METRIC = "risk_prepared_splits_total";
+
   /**
    * The memory to provide per open order, with its share of stale rows and of the smaller tables.
    * An account with its controls and its share of the positions takes at most twice that. A
@@ -46,7 +49,7 @@ public final class RiskStateMachine implements StateMachine {
   private final VenueRules venueRules;
   private final Ledger ledger;
   private final OrderSweeper sweeper;
-  private final SplitSweeper splitSweeper;
+  private final SplitSweeper splitSweeper; private final AtomicLong preparedSplitCount;
   private final RiskCommands commands;
   private final RiskQueries queries;
   private final RiskAlerts alerts;
@@ -65,7 +68,7 @@ public final class RiskStateMachine implements StateMachine {
     venueRules = new VenueRules(state);
     ledger = new Ledger(state);
     sweeper = new OrderSweeper(state);
-    splitSweeper = new SplitSweeper(state);
+    splitSweeper = new SplitSweeper(state); preparedSplitCount = environment.getMetrics().register(PREPARED_SPLITS_METRIC);
     commands = new RiskCommands(state);
     queries = new RiskQueries(state);
     alerts = new RiskAlerts(environment.getClock(), state);
@@ -257,7 +260,7 @@ public final class RiskStateMachine implements StateMachine {
       case CONFIGURE -> commands.applyConfigure(input);
       case OPEN_ORDER_LIMIT -> commands.applyOpenOrderLimit(input);
       case DAYS_CHANGED -> commands.applyDaysChanged(input);
-      case SPLIT_COMMITTED ->
+      case SPLIT_PREPARED -> preparedSplitCount.incrementAndGet(); case SPLIT_COMMITTED ->
           splitSweeper.beginSweep(SplitCommit.decodeRecord(input), input.getSequence());
       case CHECKPOINT -> tableSet.countCheckpoint();
       case ACTIVATE_VERSION, CHANGE_KEYS -> {}

@@ -18,8 +18,11 @@ import dev.orderpipe.recorder.store.RecordFile;
 import dev.orderpipe.recorder.store.RecordFileReader;
 import dev.orderpipe.recorder.store.RecordStore;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,8 +91,13 @@ final class FeedServer implements Network.BulkHandler {
   private final FeedProgress progress;
   private final StreamSender streams;
 
-  @SuppressWarnings("ThreadLocalUsage") // A process has one server.
-  private final ThreadLocal<Scratch> scratch;
+  /**
+   * A {@code ThreadLocal} would keep this server alive as long as any thread that it has served.
+   */
+  private final Map<Thread, Scratch> scratchByThread =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
+  private final Function<Thread, Scratch> scratchFactory;
 
   private volatile @Nullable RecordStore store;
 
@@ -101,21 +109,24 @@ final class FeedServer implements Network.BulkHandler {
     tickets = new TicketTable(environment.getRandom().nextLong());
     slots = context.transport().getSlotChannel();
     AtomicLong sentBytes = environment.getMetrics().register("feed_sent_bytes_total");
-    scratch =
-        ThreadLocal.withInitial(
-            () -> {
-              FeedEnvelope envelope =
-                  FeedEnvelope.forServer(
-                      environment, context.transport().getKeyring(), context.transportSettings());
-              return new Scratch(
-                  envelope,
-                  new ResponseEncoder(envelope, ring, sentBytes),
-                  new BulkMessage(),
-                  new BulkMessage(),
-                  new BulkMessage(),
-                  new BulkMessage(),
-                  new BlockCursor());
-            });
+    scratchFactory =
+        _ -> {
+          FeedEnvelope envelope =
+              FeedEnvelope.forServer(
+                  environment, context.transport().getKeyring(), context.transportSettings());
+          return new Scratch(
+              envelope,
+              new ResponseEncoder(envelope, ring, sentBytes),
+              new BulkMessage(),
+              new BulkMessage(),
+              new BulkMessage(),
+              new BulkMessage(),
+              new BlockCursor());
+        };
+  }
+
+  private Scratch getScratch() {
+    return scratchByThread.computeIfAbsent(Thread.currentThread(), scratchFactory);
   }
 
   void setStore(RecordStore store) {
@@ -126,22 +137,21 @@ final class FeedServer implements Network.BulkHandler {
   public void handle(byte[] bytes, BulkMessage response) throws IOException {
     BulkMessage body = new BulkMessage();
     body.append(bytes);
-    FeedEnvelope envelope = scratch.get().envelope;
+    FeedEnvelope envelope = getScratch().envelope;
     long nonce = envelope.openMessage(body);
     if (envelope.answerKeyRequest(body, nonce, response)) {
       return;
     }
-    scratch.get().encoder.beginExchange(nonce, slots);
+    getScratch().encoder.beginExchange(nonce, slots);
     FetchRequestDecoder request = decodeRequest(body);
     if (request.listsSplits() != 0) {
-      scratch
-          .get()
+      getScratch()
           .encoder
           .encodeSplits(response, new SplitList(slots.getSplitsSequence(), slots.getSplits()));
       return;
     }
     if (request.ticket() == TicketTable.NO_TICKET) {
-      scratch.get().encoder.encodeTicket(response, tickets);
+      getScratch().encoder.encodeTicket(response, tickets);
       return;
     }
     tickets.redeemTicket(request.ticket());
@@ -156,7 +166,7 @@ final class FeedServer implements Network.BulkHandler {
       answerGateway(
           files,
           request,
-          new FilterScan(body, request.sequence(), principal, scratch.get().matches),
+          new FilterScan(body, request.sequence(), principal, getScratch().matches),
           response);
       return;
     }
@@ -280,11 +290,10 @@ final class FeedServer implements Network.BulkHandler {
           || (nowNs - sendNs >= POSITION_INTERVAL_NS
               && scan.getNextSequence() > scan.getFirstUnsentSequence())) {
         sendNs = nowNs;
-        BulkMessage message = scratch.get().interimMessage;
-        scratch.get().encoder.beginAnswer(message);
+        BulkMessage message = getScratch().interimMessage;
+        getScratch().encoder.beginAnswer(message);
         scan.appendMatches(message);
-        scratch
-            .get()
+        getScratch()
             .encoder
             .finishAnswer(
                 message, FetchStatus.FOUND, /* nextSequence= */ 0, getLastSequence(files));
@@ -297,7 +306,7 @@ final class FeedServer implements Network.BulkHandler {
 
   private boolean tryScanEntries(
       RecordStore files, FilterScan scan, SubscriberTable.Subscriber gateway) throws IOException {
-    BulkMessage entries = scratch.get().scannedEntries;
+    BulkMessage entries = getScratch().scannedEntries;
     entries.clear();
     if (!copyEntries(
         files,
@@ -306,7 +315,7 @@ final class FeedServer implements Network.BulkHandler {
         entries)) {
       return false;
     }
-    scan.scanEntries(scratch.get().cursor.wrap(entries));
+    scan.scanEntries(getScratch().cursor.wrap(entries));
     return !scan.hasOtherHistory();
   }
 
@@ -314,8 +323,7 @@ final class FeedServer implements Network.BulkHandler {
   private boolean copyEntries(
       RecordStore files, Extent extent, SubscriberTable.Subscriber subscriber, BulkMessage target)
       throws IOException {
-    return scratch
-                .get()
+    return getScratch()
                 .encoder
                 .copyFromRing(
                     extent.firstSequence(), extent.lastSequence(), extent.minBytes(), target)
@@ -330,8 +338,8 @@ final class FeedServer implements Network.BulkHandler {
     LiveStream stream =
         new LiveStream(
             sink,
-            scratch.get().encoder,
-            scratch.get().interimMessage,
+            getScratch().encoder,
+            getScratch().interimMessage,
             clock,
             sequence,
             TimeUnit.MILLISECONDS.toNanos(maxWaitMs));
@@ -351,7 +359,7 @@ final class FeedServer implements Network.BulkHandler {
       long arrivalNs,
       BulkMessage response)
       throws IOException {
-    ResponseEncoder encoder = scratch.get().encoder;
+    ResponseEncoder encoder = getScratch().encoder;
     encoder.beginAnswer(response);
     // This read must precede that of the last sequence number.
     // A standby's log may end before a position that the primary has.
@@ -408,7 +416,7 @@ final class FeedServer implements Network.BulkHandler {
     subscriber.readPosition =
         new SubscriberTable.ReadPosition(file.name(), file.firstSequence(), 0);
     try (RecordFileReader reader =
-        new RecordFileReader(files.getDisk(), file.name(), scratch.get().readWindow)) {
+        new RecordFileReader(files.getDisk(), file.name(), getScratch().readWindow)) {
       reader.seek(
           sequence, continuesRead ? previous.position() : files.findSeekPosition(file, sequence));
       long nextSequence;

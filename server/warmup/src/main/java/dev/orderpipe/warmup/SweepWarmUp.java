@@ -1,35 +1,34 @@
 package dev.orderpipe.warmup;
 
-import dev.orderpipe.replica.stage.ApplyObserver;
-import dev.orderpipe.replica.stage.BatchApplier;
-import dev.orderpipe.protocol.BatchDigest;
-import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.protocol.record.BatchWriter;
-import dev.orderpipe.storage.FileStore;
-import dev.orderpipe.protocol.record.ForwardedRequest;
-import dev.orderpipe.protocol.partition.HashRange;
-import java.io.IOException;
 import dev.orderpipe.io.Invariants;
-import dev.orderpipe.protocol.Limits;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import dev.orderpipe.protocol.Money;
+import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.io.system.scheduling.PollingSettings;
+import dev.orderpipe.protocol.BatchDigest;
+import dev.orderpipe.protocol.Limits;
+import dev.orderpipe.protocol.Money;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.stages.risk.RiskStateMachine;
 import dev.orderpipe.protocol.Sessions;
-import dev.orderpipe.protocol.record.Side;
+import dev.orderpipe.protocol.TextField;
+import dev.orderpipe.protocol.partition.HashRange;
 import dev.orderpipe.protocol.partition.SplitCommit;
 import dev.orderpipe.protocol.partition.SplitPlan;
+import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.protocol.record.BatchWriter;
+import dev.orderpipe.protocol.record.ConfigureEncoder;
+import dev.orderpipe.protocol.record.ForwardedRequest;
+import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.protocol.record.StageOutputs;
+import dev.orderpipe.replica.stage.ApplyObserver;
+import dev.orderpipe.replica.stage.BatchApplier;
 import dev.orderpipe.replica.stage.StateMachine;
 import dev.orderpipe.replica.stage.StreamPosition;
-import dev.orderpipe.io.system.SystemEnvironment;
-import dev.orderpipe.protocol.TextField;
+import dev.orderpipe.stages.risk.RiskStateMachine;
+import dev.orderpipe.storage.FileStore;
+import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
-
-import dev.orderpipe.protocol.record.ConfigureEncoder;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Splits a scratch risk stage. The real split runs that code for the first time, on all three
@@ -56,14 +55,17 @@ public final class SweepWarmUp {
   /** Returns the number of open orders that the sweep has left. */
   public static long splitScratchState() throws IOException {
     try (SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE);
-        StateMachine machine = RiskStateMachine.load(environment, new FileStore(new MemoryDisk()), List.of()).machine()) {
+        StateMachine machine =
+            RiskStateMachine.load(environment, new FileStore(new MemoryDisk()), List.of())
+                .machine()) {
       SweepWarmUp warmUp = new SweepWarmUp(machine);
       warmUp.applyBatch(Sessions.SEQUENCER, warmUp::appendSettings);
       for (int first = 0; first < ACCOUNT_COUNT * (1 + ORDERS_PER_ACCOUNT); first += BATCH_SIZE) {
         int firstNumber = first;
         warmUp.applyBatch(/* sessionId= */ 1, () -> warmUp.appendRequests(firstNumber));
       }
-      SplitCommit commit = new SplitCommit(SplitPlan.NONE, 1, HashRange.ALL, Long.MIN_VALUE, /* isChild= */ false);
+      SplitCommit commit =
+          new SplitCommit(SplitPlan.NONE, 1, HashRange.ALL, Long.MIN_VALUE, /* isChild= */ false);
       warmUp.applyBatch(Sessions.SEQUENCER, () -> commit.appendRecord(warmUp.batch));
       do {
         warmUp.applyBatch(/* sessionId= */ 1, warmUp::appendRedirections);
@@ -77,14 +79,20 @@ public final class SweepWarmUp {
     batch.beginBatch(applier.getSequence() + 1, /* timestampMicros= */ 0);
     batch.beginRun(sessionId, 0, 0);
     records.run();
-    boolean isApplied = applier.tryApplyBatch(reader.wrap(batch.getBuffer(), 0, batch.getLength()), /* batchDigest= */ 0);
+    boolean isApplied =
+        applier.tryApplyBatch(
+            reader.wrap(batch.getBuffer(), 0, batch.getLength()), /* batchDigest= */ 0);
     Invariants.check(isApplied, "the risk stage waits for no file");
     LockSupport.parkNanos(PAUSE_NS);
   }
 
   private void appendSettings() {
-    new ConfigureEncoder().wrap(batch.getBuffer(), batch.getBodyOffset())
-        .partition(0).partitionCount(1).accountCount(ACCOUNT_COUNT).maxOpenOrders(ACCOUNT_COUNT * ORDERS_PER_ACCOUNT);
+    new ConfigureEncoder()
+        .wrap(batch.getBuffer(), batch.getBodyOffset())
+        .partition(0)
+        .partitionCount(1)
+        .accountCount(ACCOUNT_COUNT)
+        .maxOpenOrders(ACCOUNT_COUNT * ORDERS_PER_ACCOUNT);
     batch.endRecord(RecordType.CONFIGURE);
     StageOutputs.appendDaysChanged(batch, EPOCH_DAY, /* firstKeptSequence= */ 1);
   }

@@ -1,9 +1,9 @@
 package dev.orderpipe.warmup;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 class SweepWarmUpTest {
   @Test

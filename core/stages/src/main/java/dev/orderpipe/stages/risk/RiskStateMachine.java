@@ -1,7 +1,5 @@
 package dev.orderpipe.stages.risk;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.partition.SplitCommit;
@@ -21,11 +19,13 @@ import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
 import java.lang.ref.Reference;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** The risk stage: decides new requests and operator commands, and answers queries. */
-public final class RiskStateMachine implements StateMachine { public static final String PREPARED_SPLITS_METRIC = "risk_prepared_splits_total";
+public final class RiskStateMachine implements StateMachine {
+  public static final String PREPARED_SPLITS_METRIC = "risk_prepared_splits_total";
 
   /**
    * The memory to provide per open order, with its share of stale rows and of the smaller tables.
@@ -49,7 +49,8 @@ public final class RiskStateMachine implements StateMachine { public static fina
   private final VenueRules venueRules;
   private final Ledger ledger;
   private final OrderSweeper sweeper;
-  private final SplitSweeper splitSweeper; private final AtomicLong preparedSplitCount;
+  private final SplitSweeper splitSweeper;
+  private final AtomicLong preparedSplitCount;
   private final RiskCommands commands;
   private final RiskQueries queries;
   private final RiskAlerts alerts;
@@ -68,7 +69,8 @@ public final class RiskStateMachine implements StateMachine { public static fina
     venueRules = new VenueRules(state);
     ledger = new Ledger(state);
     sweeper = new OrderSweeper(state);
-    splitSweeper = new SplitSweeper(state); preparedSplitCount = environment.getMetrics().register(PREPARED_SPLITS_METRIC);
+    splitSweeper = new SplitSweeper(state);
+    preparedSplitCount = environment.getMetrics().register(PREPARED_SPLITS_METRIC);
     commands = new RiskCommands(state);
     queries = new RiskQueries(state);
     alerts = new RiskAlerts(environment.getClock(), state);
@@ -260,7 +262,8 @@ public final class RiskStateMachine implements StateMachine { public static fina
       case CONFIGURE -> commands.applyConfigure(input);
       case OPEN_ORDER_LIMIT -> commands.applyOpenOrderLimit(input);
       case DAYS_CHANGED -> commands.applyDaysChanged(input);
-      case SPLIT_PREPARED -> preparedSplitCount.incrementAndGet(); case SPLIT_COMMITTED ->
+      case SPLIT_PREPARED -> preparedSplitCount.incrementAndGet();
+      case SPLIT_COMMITTED ->
           splitSweeper.beginSweep(SplitCommit.decodeRecord(input), input.getSequence());
       case CHECKPOINT -> tableSet.countCheckpoint();
       case ACTIVATE_VERSION, CHANGE_KEYS -> {}

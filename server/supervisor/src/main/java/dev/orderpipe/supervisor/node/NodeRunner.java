@@ -138,7 +138,11 @@ public final class NodeRunner {
   private Agent addWarmUp(Node opened, SystemEnvironment environment, boolean isNewNode) {
     NodeWarmUp warmUp =
         new NodeWarmUp(opened, environment.getMetrics(), isNewNode, environment::claimOwnCore);
-    if (node.id().role() == Role.RISK) { StageWarmUpStarter.startSweepWarmUp(environment.getMetrics(), cluster.config().isPendingChild(node.partition())); } if (NodeWarmUp.getLimit(profile).isZero()
+    if (node.id().role() == Role.RISK) {
+      StageWarmUpStarter.startSweepWarmUp(
+          environment.getMetrics(), cluster.config().isPendingChild(node.partition()));
+    }
+    if (NodeWarmUp.getLimit(profile).isZero()
         || !NodeWarmUp.fitsMemory(memory, countLocalNodes())) {
       return warmUp;
     }

@@ -1,16 +1,15 @@
 package dev.orderpipe.supervisor.node;
 
-import java.time.Duration;
-import dev.orderpipe.supervisor.support.Polling;
-import dev.orderpipe.stages.risk.RiskStateMachine;
-import dev.orderpipe.warmup.SweepWarmUp;
-import dev.orderpipe.io.system.scheduling.Threads;
-
 import dev.orderpipe.io.Metrics;
+import dev.orderpipe.io.system.scheduling.Threads;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.stages.risk.RiskStateMachine;
+import dev.orderpipe.supervisor.support.Polling;
 import dev.orderpipe.warmup.CheckpointWarmUp;
 import dev.orderpipe.warmup.StageWarmUp;
+import dev.orderpipe.warmup.SweepWarmUp;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,9 +24,10 @@ final class StageWarmUpStarter {
   /** A new cluster logs a few control records before its first request. */
   private static final int MAX_IDLE_BATCHES = 32;
 
-  /** Is shorter than the start of the child. */ private static final Duration SPLIT_POLL_INTERVAL = Duration.ofSeconds(1);
+  /** Is shorter than the start of the child. */
+  private static final Duration SPLIT_POLL_INTERVAL = Duration.ofSeconds(1);
 
-private StageWarmUpStarter() {}
+  private StageWarmUpStarter() {}
 
   static void startWarmUp(Role role, Metrics metrics) {
     if (role != Role.SEQUENCER) {
@@ -42,17 +42,21 @@ private StageWarmUpStarter() {}
   /** Runs a {@link SweepWarmUp} beside a risk replica at its first split; in a child, at once. */
   static void startSweepWarmUp(Metrics metrics, boolean isPendingChild) {
     AtomicLong splitCount = metrics.register(RiskStateMachine.PREPARED_SPLITS_METRIC);
-    Threads.startDaemon("sweep-warm-up", () -> {
-      try {
-        while (!isPendingChild && splitCount.get() == 0) { Polling.sleep(SPLIT_POLL_INTERVAL); }
-        SweepWarmUp.splitScratchState();
-      } catch (IOException | RuntimeException e) {
-        LOG.warn("The sweep's warm-up failed, so the split will delay requests longer", e);
-      }
-    });
+    Threads.startDaemon(
+        "sweep-warm-up",
+        () -> {
+          try {
+            while (!isPendingChild && splitCount.get() == 0) {
+              Polling.sleep(SPLIT_POLL_INTERVAL);
+            }
+            SweepWarmUp.splitScratchState();
+          } catch (IOException | RuntimeException e) {
+            LOG.warn("The sweep's warm-up failed, so the split will delay requests longer", e);
+          }
+        });
   }
 
-private static void runWarmUp(Role role, AtomicLong appliedBatches) {
+  private static void runWarmUp(Role role, AtomicLong appliedBatches) {
     try {
       if (role == Role.ORDER) {
         long requestCount =

@@ -1,8 +1,5 @@
 package dev.orderpipe.simulator.split;
 
-import org.jspecify.annotations.Nullable;
-import java.io.UncheckedIOException;
-
 import dev.orderpipe.node.NodeHooks;
 import dev.orderpipe.node.split.ChildSeeder;
 import dev.orderpipe.node.split.SplitLayout;
@@ -15,10 +12,12 @@ import dev.orderpipe.simulator.site.SimulatedSite;
 import dev.orderpipe.simulator.site.SimulatedSite.Template;
 import dev.orderpipe.simulator.site.SiteNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +39,7 @@ final class SimulatedChild {
 
   private record Seeding(SimulatedProcess process, ChildSeeder seeder) {}
 
-/** Interrupts a copy, as a loss of power would. */
+  /** Interrupts a copy, as a loss of power would. */
   private static final class SeederCrash extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
@@ -58,7 +57,8 @@ final class SimulatedChild {
             layout.getNodeConfig(),
             layout.pending().child(),
             hooks);
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) { scheduleSeed(slot, null);
+    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
+      scheduleSeed(slot, null);
     }
   }
 
@@ -78,19 +78,53 @@ final class SimulatedChild {
     site.nodes().forEach(SiteNode::retire);
   }
 
-  /** {@code running} is null unless the process of the previous attempt is still alive. */ private void scheduleSeed(int slot, @Nullable Seeding running) {
+  /** {@code running} is null unless the process of the previous attempt is still alive. */
+  private void scheduleSeed(int slot, @Nullable Seeding running) {
     simulation.schedule(
-        Duration.ofMillis(random.nextInt(1, MAX_SEED_DELAY_MS)), () -> seedSlot(slot, running == null ? startSeeding(slot) : running));
+        Duration.ofMillis(random.nextInt(1, MAX_SEED_DELAY_MS)),
+        () -> seedSlot(slot, running == null ? startSeeding(slot) : running));
   }
 
   private Seeding startSeeding(int slot) {
-SimulatedProcess process = simulation.createProcess(listNodes(slot).getFirst().getName());
-try { return new Seeding(process, new ChildSeeder(process, layout, slot, nodeKey)); } catch (IOException e) { throw new UncheckedIOException(e); } }
+    SimulatedProcess process = simulation.createProcess(listNodes(slot).getFirst().getName());
+    try {
+      return new Seeding(process, new ChildSeeder(process, layout, slot, nodeKey));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
-private List<SiteNode> listNodes(int slot) { return site.nodes().stream().filter(node -> node.getId().slot() == slot).toList(); }
+  private List<SiteNode> listNodes(int slot) {
+    return site.nodes().stream().filter(node -> node.getId().slot() == slot).toList();
+  }
 
-private void seedSlot(int slot, Seeding seeding) { List<SiteNode> nodes = listNodes(slot); if (nodes.getFirst().isRetired()) { seeding.process().crash(); return; }
-    try { seeding.seeder().seedNodes(role -> nodes.get(role.index()).getDataDisk(), _ -> { if (hasFaults && random.nextInt(40) == 0) { throw new SeederCrash(); } });
-seeding.process().crash(); nodes.forEach(SiteNode::startIfDown); startedSlotCount++;
-} catch (IOException e) { LOG.info("Slot {} of partition {} has no seed: {}", slot, layout.pending().child(), e.toString()); scheduleSeed(slot, seeding);
-} catch (SeederCrash _) { seeding.process().crash(); nodes.forEach(node -> node.getDataDisk().losePower()); scheduleSeed(slot, null); } } }
+  private void seedSlot(int slot, Seeding seeding) {
+    List<SiteNode> nodes = listNodes(slot);
+    if (nodes.getFirst().isRetired()) {
+      seeding.process().crash();
+      return;
+    }
+    try {
+      seeding
+          .seeder()
+          .seedNodes(
+              role -> nodes.get(role.index()).getDataDisk(),
+              _ -> {
+                if (hasFaults && random.nextInt(40) == 0) {
+                  throw new SeederCrash();
+                }
+              });
+      seeding.process().crash();
+      nodes.forEach(SiteNode::startIfDown);
+      startedSlotCount++;
+    } catch (IOException e) {
+      LOG.info(
+          "Slot {} of partition {} has no seed: {}", slot, layout.pending().child(), e.toString());
+      scheduleSeed(slot, seeding);
+    } catch (SeederCrash _) {
+      seeding.process().crash();
+      nodes.forEach(node -> node.getDataDisk().losePower());
+      scheduleSeed(slot, null);
+    }
+  }
+}

@@ -59,3 +59,18 @@ C2 gains nothing clear for its three minutes. A server that is nearly saturated 
 Merging saves a server no datagram: a reply replica sent 11 to 17 per round, of which four were reports, and 6 to 18% of the rounds timed out.
 
 **Third question.** Does an interval that follows the stages' delay more steeply find 10 ms by itself, and does a delivery that is reported with the next round save its share?
+
+Five other sets, in the same way:
+
+| Variant at 2,700/s | Set 1 | Set 2 | Set 3 | Set 4 | Set 5 |
+|---|---|---|---|---|---|
+| **Unchanged** | 10.7 / 34 | 13.5 / 46 | 11.0 / 35 | 9.9 / 28 | 20.3 / 74 |
+| An interval of 10 times the delay, instead of 2 | 10.7 / 33 | 15.9 / 55 | 12.0 / 42 | 11.8 / 42 | 25.7 / 120 |
+| A delivery waits 12 ms for the next report, instead of 0.5 | 10.0 / 29 | 13.3 / 47 | 10.6 / 43 | 10.4 / 25 | 18.8 / 86 |
+| Both | 10.2 / 30 | 12.6 / 45 | 11.4 / 39 | 11.4 / 42 | 27.8 / 140 |
+| **Unchanged, at 32,000/s** | 23 / 68 | 52 / 546 | 38 / 161 | 27 / 84 | 70 / 574 |
+| Both, at 32,000/s | 21 / 64 | 31 / 103 | 28 / 92 | 24 / 69 | 62 / late: 3% refused |
+
+No. The steeper interval follows the host's stalls, and not the load. The later report saves a tenth of a server's datagrams, which shows only at 32,000/s, and it would
+lengthen the wait for a stalled replica to 20 ms. Neither was adopted. So a fleet of these machines should have a p50 of 10 to 14 ms at 400,000/s, against 24 before and a target of 8;
+the probe alone has 5 to 11. At 4,800,000/s its slowest partitions will be saturated.

@@ -1,6 +1,5 @@
 package dev.orderpipe.protocol.record;
 
-
 /**
  * The body of every record that has a request ID. Only {@link RequestEncoder} and {@link
  * RequestReader} use it.

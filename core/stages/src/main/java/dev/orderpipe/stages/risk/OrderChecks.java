@@ -1,6 +1,5 @@
 package dev.orderpipe.stages.risk;
 
-
 import dev.orderpipe.protocol.OrderValues;
 import dev.orderpipe.protocol.Prices;
 import dev.orderpipe.protocol.Quantities;

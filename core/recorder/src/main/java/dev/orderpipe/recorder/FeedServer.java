@@ -20,6 +20,7 @@ import dev.orderpipe.recorder.store.RecordStore;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;

@@ -156,8 +156,8 @@ public final class Gateway implements Agent, AutoCloseable {
             + CONNECT_TIMEOUT.toSeconds()
             + " s. Likely causes: the cluster is not running; the key of "
             + owner
-            + " is wrong or belongs to another cluster (nodes ignore a wrong key); a firewall"
-            + " blocks UDP to the addresses in cluster.toml");
+            + " is wrong, from before a rotation, or of another cluster (nodes ignore a wrong key);"
+            + " a firewall blocks UDP to the addresses in cluster.toml");
   }
 
   /**

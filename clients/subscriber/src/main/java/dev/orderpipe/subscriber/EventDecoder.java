@@ -65,7 +65,7 @@ public final class EventDecoder {
             reason,
             originalSequence);
     event.timestampMicros = record.getTimestampMicros();
-    event.gatewayId = Sessions.isGateway(record.getSessionId()) ? record.getSessionId() : 0;
+    event.gatewayId = Sessions.getGatewayId(record.getSessionId());
     if (record.isLegacy()) {
       legacy.putFields(record, event);
     } else {

@@ -23,10 +23,15 @@ public final class Sessions {
     return sessionId > SEQUENCER && sessionId < FIRST_OPERATOR;
   }
 
+  /** Returns 0 for the session of any operator. */
+  public static int getGatewayId(int sessionId) {
+    return isGateway(sessionId) ? sessionId : 0;
+  }
+
   /** Returns the client principal whose key authenticates the session. */
   public static int getPrincipal(int sessionId) {
     if (sessionId < FIRST_NAMED_OPERATOR) {
-      return isGateway(sessionId) ? sessionId : 0;
+      return getGatewayId(sessionId);
     }
     return Limits.MAX_GATEWAY_ID
         + 1

@@ -9,6 +9,7 @@ import dev.orderpipe.client.Result;
 import dev.orderpipe.node.status.ClusterStatus;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.auth.KeyFiles;
 import dev.orderpipe.protocol.auth.KeyRevokedException;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.subscriber.EventType;
@@ -117,14 +118,17 @@ class KeyProcedureTest {
         .runCommand("standby", directory.resolve("standby").toString(), "--base-port=" + basePort)
         .assertExitCode(0);
     ClusterFixture standby = createFixture("standby");
-    copyKeys(directory.resolve("admin"), "standby", "gateway-3.key");
+
     standby.runCommand("up").assertExitCode(0);
-    assertGatewayIsRevoked("admin", 3);
+    assertReplayRefusesOnlyGateway3();
     admin.runCommand("rotate-keys").assertExitCode(0);
     assertThat(Files.readString(directory.resolve("admin/keys/gateway-3.key")))
         .doesNotContain("key 1");
     admin.runCommand("switchover", directory.resolve("standby").toString()).assertExitCode(0);
     assertDepositIsAccepted("standby", 1);
+    // The old file is retired as well, so only a key of the new generation shows the revocation.
+    KeyFiles standbyKeys = standby.openCluster().directory().getKeyFiles();
+    standbyKeys.writeIssuedKey(standbyKeys.readNodeKey().getKeys(), 3);
     assertGatewayIsRevoked("standby", 3);
     admin.runCommand("down").assertExitCode(0);
     standby.runCommand("down").assertExitCode(0);
@@ -204,6 +208,23 @@ class KeyProcedureTest {
           .contains("is revoked");
     }
     assertThat(alice.runCommand("account", "1").errorOutput()).contains("is revoked");
+  }
+
+  private void assertReplayRefusesOnlyGateway3() throws Exception {
+    Path requests =
+        Files.writeString(
+            directory.resolve("requests.csv"),
+            "time_us,gateway,type,account,id,amount\n0,2,deposit,2,A,1\n0,3,deposit,2,B,1\n");
+    Path results = directory.resolve("results.csv");
+    assertThat(
+            admin
+                .runCommand("replay", requests.toString(), "--output=" + results)
+                .assertExitCode(1)
+                .errorOutput())
+        .contains("is revoked");
+    assertThat(CsvRows.readRows(results))
+        .map(row -> row.get("reason"))
+        .containsExactly("ok", "key_revoked");
   }
 
   private List<String> listLimitOperators() {

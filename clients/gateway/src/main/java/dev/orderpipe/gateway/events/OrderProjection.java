@@ -128,7 +128,7 @@ final class OrderProjection {
     order.sideCode = request.getSideCode();
     order.timeInForce = RequestVariants.getTimeInForce(request.getVariant());
     order.orderSequence = record.getSequence();
-    order.orderGatewayId = Sessions.getPrincipal(record.getSessionId());
+    order.orderGatewayId = Sessions.getGatewayId(record.getSessionId());
     order.quantity = request.getQuantity();
     order.price = request.getPrice();
     order.filledQuantity = BigDecimal.ZERO;
@@ -419,7 +419,7 @@ final class OrderProjection {
     order.partition = partition;
     order.sequence = record.getSequence();
     order.timeMicros = record.getTimestampMicros();
-    order.gatewayId = Sessions.getPrincipal(record.getSessionId());
+    order.gatewayId = Sessions.getGatewayId(record.getSessionId());
     order.requestDay = order.cause.hasRequestId() ? request.getEpochDay() : 0;
     book.appendEvent(order);
   }

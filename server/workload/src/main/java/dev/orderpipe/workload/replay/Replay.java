@@ -120,8 +120,11 @@ public final class Replay implements AutoCloseable {
       loop.awaitConnection();
       connected = true;
     } catch (SessionRefusedException e) {
-      close();
-      throw e;
+      if (e.getKind() != SessionRefusedException.Kind.KEY_REVOKED) {
+        close();
+        throw e;
+      }
+      listener.onConnectFailure(e); // Only that gateway's rows are refused.
     } catch (ConnectException e) {
       listener.onConnectFailure(e);
     }

@@ -121,9 +121,13 @@ public final class GatewayGroup implements Agent, AutoCloseable {
   /** See {@link Gateway#finishConnect}. */
   public boolean finishConnect() throws ConnectException {
     for (Gateway gateway : gateways) {
-      if (!gateway.finishConnect()) {
+      if (!gateway.isKeyRevoked() && !gateway.finishConnect()) {
         return false;
       }
+    }
+    // A revocation is reported last, so that a caller can go on with the other gateways.
+    for (Gateway gateway : gateways) {
+      var _ = gateway.finishConnect();
     }
     return true;
   }

@@ -124,7 +124,8 @@ public final class Replay implements AutoCloseable {
         close();
         throw e;
       }
-      listener.onConnectFailure(e); // Only that gateway's rows are refused.
+      listener.onConnectFailure(e);
+      connected = true; // Only that gateway's rows are refused.
     } catch (ConnectException e) {
       listener.onConnectFailure(e);
     }

@@ -51,11 +51,17 @@ final class CellParser implements FieldSource {
   public String getText(Column column) {
     String cell = table.getCell(column);
     for (int index = 0; index < cell.length(); index++) {
-      if (cell.charAt(index) <= ' ' || cell.charAt(index) > '~') {
+      if (!isVisibleAscii(cell.charAt(index))) {
         return cell.replace('\u00a0', ' ').strip();
       }
     }
     return cell;
+  }
+
+  @Override
+  public boolean isBlank(Column column) {
+    String cell = table.getCell(column);
+    return cell.isEmpty() || (!isVisibleAscii(cell.charAt(0)) && getText(column).isEmpty());
   }
 
   /** Spaces are printable, so they are part of an ID. */
@@ -148,7 +154,9 @@ final class CellParser implements FieldSource {
     return createError(column, "must be " + rule + ", but is '" + table.getCell(column) + "'");
   }
 
-  private static boolean hasOnlyDigits(String text) {
+  private static boolean isVisibleAscii(char character) { return character > ' ' && character <= '~'; }
+
+private static boolean hasOnlyDigits(String text) {
     for (int i = 0; i < text.length(); i++) {
       if (text.charAt(i) < '0' || text.charAt(i) > '9') {
         return false;

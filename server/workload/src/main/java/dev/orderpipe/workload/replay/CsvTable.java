@@ -1,5 +1,6 @@
 package dev.orderpipe.workload.replay;
 
+import java.util.Arrays;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -21,10 +22,11 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A cursor over the non-empty rows of a CSV file, as a spreadsheet may have saved it. */
+@SuppressWarnings("EnumOrdinal") // The ordinal only indexes an array in memory.
 final class CsvTable {
   private static final List<String> INFORMATIONAL_COLUMNS =
       List.of("note", "notes", "comment", "comments", "remark", "remarks", "memo", "description");
-  private static final int READ_BUFFER_BYTES = 256 << 10;
+  private static final int ABSENT = Integer.MAX_VALUE / 2; private static final int READ_BUFFER_BYTES = 256 << 10;
   private static final char BYTE_ORDER_MARK = '\ufeff';
   private static final Pattern DELIMITER = Pattern.compile("[,;\t]");
   private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*\"");
@@ -32,7 +34,8 @@ final class CsvTable {
   /** A title may name a column or two, as in "Account,17". */
   private static final int MIN_HEADER_NAMES = 3;
 
-  private final Map<Column, Integer> indexesByColumn = new EnumMap<>(Column.class);
+  /** By a column's ordinal. An absent one has an index that no row reaches. */
+private final int[] cellIndexes;
 
   /** These columns must be empty: a value, such as a multiplier, may change a row's meaning. */
   private final Map<Integer, String> unknownNamesByIndex = new TreeMap<>();
@@ -53,7 +56,7 @@ final class CsvTable {
       List<Column> requiredColumns,
       List<String> ignoredColumns)
       throws IOException {
-    this.knownColumns = knownColumns;
+    cellIndexes = new int[Column.values().length]; Arrays.fill(cellIndexes, ABSENT); this.knownColumns = knownColumns;
     this.requiredColumns = requiredColumns;
     BufferedReader reader = decodeText(input);
     String header = readHeaderLine(reader);
@@ -77,7 +80,7 @@ final class CsvTable {
 
   private CsvTable(CsvTable header, CsvReader rows) {
     this.rows = rows;
-    indexesByColumn.putAll(header.indexesByColumn);
+    cellIndexes = header.cellIndexes;
     unknownNamesByIndex.putAll(header.unknownNamesByIndex);
     knownIndexes.or(header.knownIndexes);
     knownColumns = header.knownColumns;
@@ -128,12 +131,11 @@ final class CsvTable {
 
   /** Returns the cell as it is, or an empty string if the file or the row lacks it. */
   String getCell(Column column) {
-    Integer index = indexesByColumn.get(column);
-    return index == null || index >= cells.size() ? "" : cells.get(index);
+    int index = getIndex(column); return index >= cells.size() ? "" : cells.get(index);
   }
 
   boolean hasColumn(Column column) {
-    return indexesByColumn.containsKey(column);
+    return getIndex(column) != ABSENT;
   }
 
   boolean hasSurplusCell() {
@@ -144,7 +146,7 @@ final class CsvTable {
    * Returns whether no request field comes from the cell {@code offset} cells after {@code column}.
    */
   boolean isIgnored(Column column, int offset) {
-    return !knownIndexes.get(Objects.requireNonNull(indexesByColumn.get(column)) + offset);
+    return !knownIndexes.get(getIndex(column) + offset);
   }
 
   /**
@@ -152,7 +154,7 @@ final class CsvTable {
    * value with commas, and otherwise an empty string.
    */
   String getUnquotedPart(Column column, int offset) {
-    int index = indexesByColumn.getOrDefault(column, cells.size()) + offset;
+    int index = getIndex(column) + offset;
     return delimiter != ',' || index >= cells.size() || rows.isQuoted(index)
         ? ""
         : cells.get(index);
@@ -162,7 +164,7 @@ final class CsvTable {
    * Runs {@code test} while {@code text} replaces {@code cellCount} cells from {@code column} on.
    */
   boolean testJoinedRow(Column column, int cellCount, String text, BooleanSupplier test) {
-    int index = Objects.requireNonNull(indexesByColumn.get(column));
+    int index = getIndex(column);
     List<String> originalCells = List.copyOf(cells);
     cells.subList(index + 1, index + cellCount).clear();
     cells.set(index, text);
@@ -186,7 +188,9 @@ final class CsvTable {
     return new MalformedFileException(lineNumber, column, cause);
   }
 
-  private static BufferedReader decodeText(InputStream input) throws IOException {
+  private int getIndex(Column column) { return cellIndexes[column.ordinal()]; }
+
+private static BufferedReader decodeText(InputStream input) throws IOException {
     InputStream stream = new BufferedInputStream(input, READ_BUFFER_BYTES);
     stream.mark(2);
     int firstBytes = (stream.read() << Byte.SIZE) | stream.read();
@@ -264,16 +268,14 @@ final class CsvTable {
           && !containsName(INFORMATIONAL_COLUMNS, name)) {
         unknownNamesByIndex.put(index, name);
       }
-      if (column.isPresent() && indexesByColumn.put(column.get(), index) != null) {
-        throw createError(column.get(), "the header has this column twice");
-      }
+      if (column.isPresent()) { if (hasColumn(column.get())) { throw createError(column.get(), "the header has this column twice"); } cellIndexes[column.get().ordinal()] = index; knownIndexes.set(index); }
     }
     for (Column column : requiredColumns) {
       if (!hasColumn(column)) {
         throw createError(column, "missing; the header needs the columns " + requiredColumns);
       }
     }
-    indexesByColumn.values().forEach(knownIndexes::set);
+    
     return names.size();
   }
 
@@ -293,8 +295,7 @@ final class CsvTable {
   }
 
   private boolean matchesField(String[] fields, Column column, String pattern) {
-    Integer index = indexesByColumn.get(column);
-    return index == null || (index < fields.length && fields[index].strip().matches(pattern));
+    int index = getIndex(column); return index == ABSENT || (index < fields.length && fields[index].strip().matches(pattern));
   }
 
   private Optional<Column> findColumn(String header) {

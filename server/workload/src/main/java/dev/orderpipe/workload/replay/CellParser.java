@@ -154,9 +154,11 @@ final class CellParser implements FieldSource {
     return createError(column, "must be " + rule + ", but is '" + table.getCell(column) + "'");
   }
 
-  private static boolean isVisibleAscii(char character) { return character > ' ' && character <= '~'; }
+  private static boolean isVisibleAscii(char character) {
+    return character > ' ' && character <= '~';
+  }
 
-private static boolean hasOnlyDigits(String text) {
+  private static boolean hasOnlyDigits(String text) {
     for (int i = 0; i < text.length(); i++) {
       if (text.charAt(i) < '0' || text.charAt(i) > '9') {
         return false;

@@ -1,6 +1,5 @@
 package dev.orderpipe.workload.replay;
 
-import java.util.Arrays;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -9,12 +8,11 @@ import java.io.InputStreamReader;
 import java.io.Reader;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -26,7 +24,8 @@ import java.util.stream.Stream;
 final class CsvTable {
   private static final List<String> INFORMATIONAL_COLUMNS =
       List.of("note", "notes", "comment", "comments", "remark", "remarks", "memo", "description");
-  private static final int ABSENT = Integer.MAX_VALUE / 2; private static final int READ_BUFFER_BYTES = 256 << 10;
+  private static final int ABSENT = Integer.MAX_VALUE / 2;
+  private static final int READ_BUFFER_BYTES = 256 << 10;
   private static final char BYTE_ORDER_MARK = '\ufeff';
   private static final Pattern DELIMITER = Pattern.compile("[,;\t]");
   private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*\"");
@@ -35,7 +34,7 @@ final class CsvTable {
   private static final int MIN_HEADER_NAMES = 3;
 
   /** By a column's ordinal. An absent one has an index that no row reaches. */
-private final int[] cellIndexes;
+  private final int[] cellIndexes;
 
   /** These columns must be empty: a value, such as a multiplier, may change a row's meaning. */
   private final Map<Integer, String> unknownNamesByIndex = new TreeMap<>();
@@ -56,7 +55,9 @@ private final int[] cellIndexes;
       List<Column> requiredColumns,
       List<String> ignoredColumns)
       throws IOException {
-    cellIndexes = new int[Column.values().length]; Arrays.fill(cellIndexes, ABSENT); this.knownColumns = knownColumns;
+    cellIndexes = new int[Column.values().length];
+    Arrays.fill(cellIndexes, ABSENT);
+    this.knownColumns = knownColumns;
     this.requiredColumns = requiredColumns;
     BufferedReader reader = decodeText(input);
     String header = readHeaderLine(reader);
@@ -131,7 +132,8 @@ private final int[] cellIndexes;
 
   /** Returns the cell as it is, or an empty string if the file or the row lacks it. */
   String getCell(Column column) {
-    int index = getIndex(column); return index >= cells.size() ? "" : cells.get(index);
+    int index = getIndex(column);
+    return index >= cells.size() ? "" : cells.get(index);
   }
 
   boolean hasColumn(Column column) {
@@ -188,9 +190,11 @@ private final int[] cellIndexes;
     return new MalformedFileException(lineNumber, column, cause);
   }
 
-  private int getIndex(Column column) { return cellIndexes[column.ordinal()]; }
+  private int getIndex(Column column) {
+    return cellIndexes[column.ordinal()];
+  }
 
-private static BufferedReader decodeText(InputStream input) throws IOException {
+  private static BufferedReader decodeText(InputStream input) throws IOException {
     InputStream stream = new BufferedInputStream(input, READ_BUFFER_BYTES);
     stream.mark(2);
     int firstBytes = (stream.read() << Byte.SIZE) | stream.read();
@@ -268,14 +272,20 @@ private static BufferedReader decodeText(InputStream input) throws IOException {
           && !containsName(INFORMATIONAL_COLUMNS, name)) {
         unknownNamesByIndex.put(index, name);
       }
-      if (column.isPresent()) { if (hasColumn(column.get())) { throw createError(column.get(), "the header has this column twice"); } cellIndexes[column.get().ordinal()] = index; knownIndexes.set(index); }
+      if (column.isPresent()) {
+        if (hasColumn(column.get())) {
+          throw createError(column.get(), "the header has this column twice");
+        }
+        cellIndexes[column.get().ordinal()] = index;
+        knownIndexes.set(index);
+      }
     }
     for (Column column : requiredColumns) {
       if (!hasColumn(column)) {
         throw createError(column, "missing; the header needs the columns " + requiredColumns);
       }
     }
-    
+
     return names.size();
   }
 
@@ -295,7 +305,8 @@ private static BufferedReader decodeText(InputStream input) throws IOException {
   }
 
   private boolean matchesField(String[] fields, Column column, String pattern) {
-    int index = getIndex(column); return index == ABSENT || (index < fields.length && fields[index].strip().matches(pattern));
+    int index = getIndex(column);
+    return index == ABSENT || (index < fields.length && fields[index].strip().matches(pattern));
   }
 
   private Optional<Column> findColumn(String header) {

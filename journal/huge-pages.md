@@ -1,5 +1,7 @@
 # Huge pages and inlining in the stages
 
+The heap is no longer moved to huge pages, because the risk tables [have left it](off-heap-tables.md).
+
 ## Problem
 
 The risk stage limits a partition, and a third of its time is loads that miss the cache. In a virtual machine, each of those that also misses the TLB

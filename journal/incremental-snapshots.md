@@ -1,5 +1,7 @@
 # Incremental snapshots of the risk tables
 
+The rows have since [left the heap](off-heap-tables.md), and a chain has up to 256 files.
+
 ## Problem
 
 Every checkpoint wrote all open orders. With 38,000,000 that took up to 35 s, and 2 of 9 checkpoints became stable.

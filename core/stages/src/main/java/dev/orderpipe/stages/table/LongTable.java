@@ -32,7 +32,7 @@ public final class LongTable extends KeyIndex {
   private static final int MIN_UNCOUNTED_ROWS = 2048;
 
   /** The undo log is populated in advance for half of the rows, up to this number. */
-  private static final int MAX_PREALLOCATED_UNDO_ENTRIES = 1 << 20;
+  private static final int MAX_PREALLOCATED_UNDO_ENTRIES = 1 << 18;
 
   final long tableSalt;
   private final int tableId;

@@ -54,6 +54,7 @@ class AdminCommandsTest {
           init --hosts 127.0.0.1,127.0.0.2 | hosts must list 1 machine, or at least 3
           init --base-port 65530           | port must be between 1 and 65535
           init --accounts 0                | accounts must be between 1 and
+          init --accounts 1000000000       | 1,000,000,000 accounts need
           init --gateways 1001             | gateways must be between 1 and 1000
           init --partitions many           | Invalid value for option '--partitions'
           up                               | create a cluster with: orderpipe init

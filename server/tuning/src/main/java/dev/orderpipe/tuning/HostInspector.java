@@ -54,6 +54,8 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
   private static final Pattern KERNEL_VERSION = Pattern.compile("(\\d{1,4})\\.(\\d{1,4})");
   private static final Pattern AFFINITY_MASK = Pattern.compile("Cpus_allowed:\\s+([0-9a-f,]+)");
   private static final Pattern MAX_HEAP_OPTION = Pattern.compile("-Xmx(\\d+[kKmMgG]?)\\b");
+  private static final Pattern MACHINE_MEMORY_OPTION =
+      Pattern.compile("-Dorderpipe\\.machineMemoryMib=(\\d{1,9})\\b");
 
   /** Inspected once, because polling threads later narrow the affinity masks. */
   public static final HostInspector THIS_HOST = inspectHost();
@@ -79,7 +81,14 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
             .map(option -> SystemUtil.parseSize("-Xmx", option.group(1)))
             .reduce(machineBytes / 2, (_, later) -> later);
 
-    return new HostMemory(machineBytes, maxHeapBytes);
+    long maxBytes =
+        MACHINE_MEMORY_OPTION
+            .matcher(jvmOptions)
+            .results()
+            .map(option -> Long.parseLong(option.group(1)) << 20)
+            .reduce(machineBytes, (_, later) -> later);
+
+    return new HostMemory(Math.min(machineBytes, maxBytes), maxHeapBytes);
   }
 
   /** Returns the busy share of all processors since the previous call. */

@@ -51,6 +51,12 @@ class HostInspectorTest {
   }
 
   @Test
+  void predictsTheMachineMemoryFromItsProperty() {
+    assertThat(HostInspector.predictNodeMemory("-Dorderpipe.machineMemoryMib=512").machineBytes())
+        .isEqualTo(512 << 20);
+  }
+
+  @Test
   void pinsAtMostTwoNodesToEachCoreOfASmallServer() {
     List<String> servers = List.of("192.0.2.1", "192.0.2.2", "192.0.2.3");
     ClusterConfig config =

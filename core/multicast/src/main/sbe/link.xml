@@ -56,7 +56,8 @@
     <field name="durationNs" id="1" type="int32"/>
   </sbe:message>
 
-  <!-- From a sequencer that has emitted entries before their commit, to a reply replica. -->
+  <!-- From a sequencer that has emitted entries before their commit, to a reply replica. The
+       int64 digests of the entries before commitIndex follow in descending order, to the end of the message. -->
   <sbe:message name="Commit" id="36">
     <field name="commitIndex" id="1" type="int64"/>
     <field name="commitDigest" id="2" type="int64"/>

@@ -15,11 +15,18 @@ import java.util.Arrays;
  * Heartbeats repeat the last one.
  */
 public final class CommitSender implements Agent {
+  /** One write commits several entries in a burst, and the first must not wait for the last. */
+  private static final int MAX_DIGESTS = 8;
+
   private final CommitEncoder encoder = new CommitEncoder();
   private final CopySchedule[] schedules = new CopySchedule[NodeId.GROUP_SIZE];
   private final Transport transport;
   private long commitIndex;
-  private long commitDigest;
+  
+  /** By index modulo the length. The newest {@code digestCount} are of consecutive entries. */
+  private final long[] digests = new long[MAX_DIGESTS];
+
+  private int digestCount;
   private boolean hasChanged;
 
   public CommitSender(Transport transport) {
@@ -28,8 +35,9 @@ public final class CommitSender implements Agent {
   }
 
   public void recordCommit(long index, long digest) {
+    digestCount = hasChanged && index == commitIndex + 1 ? Math.min(digestCount + 1, MAX_DIGESTS) : 1;
     commitIndex = index;
-    commitDigest = digest;
+    digests[Math.floorMod(index, MAX_DIGESTS)] = digest;
     hasChanged = true;
   }
 
@@ -44,11 +52,7 @@ public final class CommitSender implements Agent {
         schedules[slot].recordChange(isSource ? 0 : LinkSender.MAX_DEFERRAL_NS, nowNs);
       }
       if (nowNs >= schedules[slot].getDeadlineNs()) {
-        Outbox outbox = transport.getOutbox(receiver);
-        encoder
-            .wrap(outbox.getBuffer(), outbox.claim(MessageType.COMMIT, CommitEncoder.BLOCK_LENGTH))
-            .commitIndex(commitIndex)
-            .commitDigest(commitDigest);
+        sendCommit(transport.getOutbox(receiver));
         schedules[slot].recordSend(nowNs);
         sendCount++;
       }
@@ -64,5 +68,16 @@ public final class CommitSender implements Agent {
       deadlineNs = Math.min(deadlineNs, schedules[slot].getDeadlineNs());
     }
     return deadlineNs;
+  }
+
+  private void sendCommit(Outbox outbox) {
+    int length = CommitEncoder.BLOCK_LENGTH + (digestCount - 1) * Long.BYTES;
+    encoder
+        .wrap(outbox.getBuffer(), outbox.claim(MessageType.COMMIT, length))
+        .commitIndex(commitIndex)
+        .commitDigest(digests[Math.floorMod(commitIndex, MAX_DIGESTS)]);
+    for (int age = 1; age < digestCount; age++) {
+      outbox.getBuffer().putLong(encoder.limit() + (age - 1) * Long.BYTES, digests[Math.floorMod(commitIndex - age, MAX_DIGESTS)]);
+    }
   }
 }

@@ -180,9 +180,7 @@ public final class LinkReceiver implements Agent, MessageHandler {
       witness.answerRequest(node, buffer, offset);
     }
     if (type == MessageType.COMMIT && length >= CommitDecoder.BLOCK_LENGTH) {
-      commit.wrap(buffer, offset, CommitDecoder.BLOCK_LENGTH, CommitDecoder.SCHEMA_VERSION);
-      witness.recordCommit(commit.commitIndex(), commit.commitDigest());
-      commits.recordCommit(commit.commitIndex(), commit.commitDigest());
+      onCommit(buffer, offset, length);
     }
     if (node == null || node.role() != senderRole) {
       return;
@@ -200,6 +198,16 @@ public final class LinkReceiver implements Agent, MessageHandler {
     }
     if (isOutvoted()) {
       merger.discardUnconfirmedBatches();
+    }
+  }
+
+  private void onCommit(Buffer buffer, int offset, int length) {
+    commit.wrap(buffer, offset, CommitDecoder.BLOCK_LENGTH, CommitDecoder.SCHEMA_VERSION);
+    long index = commit.commitIndex();
+    witness.recordCommit(index, commit.commitDigest());
+    commits.recordCommit(index, commit.commitDigest());
+    for (int position = commit.limit(); position + Long.BYTES <= offset + length; position += Long.BYTES) {
+      commits.recordCommit(--index, buffer.getLong(position));
     }
   }
 

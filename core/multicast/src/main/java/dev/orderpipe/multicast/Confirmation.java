@@ -89,6 +89,20 @@ final class Confirmation {
   void onChainTruncated(long index) {
     for (int slot = 0; slot < GROUP_SIZE; slot++) {
       mismatchIndexes[slot] = isDiverged(slot) ? NONE : index + 1;
+    }
+    lowerMarks(index);
+  }
+
+  /**
+   * Returns whether the copy of the sender in {@code slot} replaces a different first copy of the
+   * batch at {@code index}. Otherwise one wrong sender would delay all three receivers by a repair.
+   */
+  boolean prefersCopyOf(int slot, long index) {
+    return reliesOnOwnSlot && slot == ownSlot && !isDiverged(slot) && index > getEndorsedIndex();
+  }
+
+  void lowerMarks(long index) {
+    for (int slot = 0; slot < GROUP_SIZE; slot++) {
       matchedMarks[slot] = Math.min(matchedMarks[slot], index);
       votedIndexes[slot] = Math.min(votedIndexes[slot], index);
       upstreamMarks[slot] = Math.min(upstreamMarks[slot], index);

@@ -107,6 +107,11 @@ final class StreamMerger {
       return;
     }
     rings.onBatch(slot, index);
+    if (confirmation.prefersCopyOf(slot, index) && contradictsUnconsumedBatch()) {
+      window.removeAfter(index - 1);
+      chain.truncateAfter(index - 1);
+      confirmation.lowerMarks(index - 1);
+    }
     if (isRedundant(index)) {
       return;
     }
@@ -138,6 +143,16 @@ final class StreamMerger {
       confirmation.onChainTruncated(index);
       repairResumeIndex = 0;
     }
+  }
+
+  /** Returns whether {@link #batch} differs from an accepted copy that can still be replaced. */
+  private boolean contradictsUnconsumedBatch() {
+    long index = batch.getIndex();
+    return isPositioned
+        && index > getConsumedIndex()
+        && chain.contains(index - 1)
+        && chain.contains(index)
+        && chain.getDigest(index) != batch.getDigest();
   }
 
   private boolean isRedundant(long index) {

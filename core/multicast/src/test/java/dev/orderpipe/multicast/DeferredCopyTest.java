@@ -2,6 +2,7 @@ package dev.orderpipe.multicast;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.transport.Transport;
@@ -37,6 +38,33 @@ class DeferredCopyTest {
     assertThat(listEndorsedIndexes()).containsExactly(11L, 10L, 10L);
     pipeline.runUntilIdle();
     assertThat(listEndorsedIndexes()).containsExactly(11L, 10L, 10L);
+  }
+
+  @Test
+  void sourceReplacesADifferentFirstCopyWithoutRepair() {
+    order.publishBatch(1);
+    pipeline.simulation.runFor(DEFERRAL.plus(TWO_HOPS));
+    pipeline.order.get(1).publishBatch(0);
+    pipeline.simulation.runFor(TWO_HOPS);
+
+    TestNode risk = pipeline.risk.get(1);
+    assertThat(risk.inputDigests).isEqualTo(pipeline.order.get(1).outputDigests);
+    assertThat(risk.getMetric("link_sent_naks_total")).isZero();
+  }
+
+  @Test
+  void firstEntryOfACommitDoesNotWaitForTheLast() {
+    SimulatedProcess sequencer = pipeline.simulation.createProcess("sequencer-1");
+    Transport transport = pipeline.partition.openNodeTransport(sequencer, NodeId.of(Role.SEQUENCER, 0));
+    CommitSender commits = new CommitSender(transport);
+    commits.recordCommit(11, TestNode.getLogDigest(11));
+    commits.recordCommit(12, TestNode.getLogDigest(12));
+    commits.doWork(sequencer.getClock().getMonotonicNs());
+    transport.flush();
+
+    pipeline.publishBatches(1, TWO_HOPS);
+
+    assertThat(pipeline.reply.getFirst().receiver.getCommittedIndex()).isEqualTo(11);
   }
 
   @Test

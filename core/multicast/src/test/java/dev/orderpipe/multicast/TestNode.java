@@ -59,6 +59,10 @@ final class TestNode implements Agent {
     process.wakeUp();
   }
 
+  static long getLogDigest(long index) {
+    return -index;
+  }
+
   void resetOutput(long epoch, List<Long> digests) {
     outputDigests.clear();
     outputDigests.addAll(digests);
@@ -125,6 +129,6 @@ final class TestNode implements Agent {
         BatchDigest.chain(outputDigests.getLast(), index, inputDigest, 0, payload, offset, length);
     outputDigests.add(digest);
     sender.publish(
-        index, new BatchOrigin().set(0, index, 0), inputDigest, 0, digest, payload, offset, length);
+        index, new BatchOrigin().set(getLogDigest(index), /* commitIndex= */ 0, 0), inputDigest, 0, digest, payload, offset, length);
   }
 }

@@ -20,7 +20,7 @@ final class TestPipeline {
   final List<TestNode> risk;
   final List<TestNode> reply;
 
-  private final SimulatedPartition partition;
+  final SimulatedPartition partition;
 
   TestPipeline(long seed, LinkSettings settings) {
     this(seed, settings, SimulatedPartition.ETHERNET_DATAGRAMS);

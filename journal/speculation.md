@@ -39,3 +39,25 @@ Not built: the leader emits when it stamps. Its isolation, a single fault, would
 
 The simulator now checks a replica's batch when an entry is committed at its index, and counts it as lost if that is another one. So an answer before the commit fails,
 and so does any lost batch in a scenario with a single fault. `LostSpeculationScenario` forces losses by two or three failures.
+
+## Afterwards
+
+**A commit named only its last entry.** One write commits two or three batches in a burst, and a reply replica could match only the last of them. In a trace on 3 x 4, the requests
+around the p99 were released 350 us after the reply stage had applied them, although they were committed 700 us before. The message now has the digest of every entry.
+
+**Fewer datagrams and rounds gain nothing.** The leader's thread was 89% busy on a Xeon, so the guess was that the gateways' eight datagrams per round trip saturate it.
+The same rotation, on a quiet EPYC host (CPU wait 0.6 and 0.1 s), with three seconds per cell:
+
+| Variant | 3 x 8 | 3 x 4 |
+|---|---|---|
+| **Eight datagrams per round trip, rounds at least 200 us apart** | 0.89 / 1.68 | 0.98 / 2.23 |
+| Five | 0.95 / 1.71 | 1.07 / 2.29 |
+| Three | 1.00 / 1.74 | 0.96 / 2.15 |
+| Two | 0.91 / 1.60 | 0.97 / 2.13 |
+| Four, and rounds 140 us apart | 1.07 / 1.88 | |
+| Four, and 280 or 300 us | 0.98 / 1.83 | 0.97 / 2.27 |
+| Four, and 400 us | | 0.99 / 2.11 |
+| Four, and [merged replies](reply-merging.md) | 1.04 / 2.20 | |
+| Four, and a generator's tick of 12 us instead of 100 | 0.89 / 1.84 | |
+
+The optimum is flat. What a longer interval adds, it takes from the queues at the leader, the shared disk and the reply stage's sends.

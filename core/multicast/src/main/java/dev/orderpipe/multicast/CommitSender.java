@@ -22,7 +22,7 @@ public final class CommitSender implements Agent {
   private final CopySchedule[] schedules = new CopySchedule[NodeId.GROUP_SIZE];
   private final Transport transport;
   private long commitIndex;
-  
+
   /** By index modulo the length. The newest {@code digestCount} are of consecutive entries. */
   private final long[] digests = new long[MAX_DIGESTS];
 
@@ -35,7 +35,8 @@ public final class CommitSender implements Agent {
   }
 
   public void recordCommit(long index, long digest) {
-    digestCount = hasChanged && index == commitIndex + 1 ? Math.min(digestCount + 1, MAX_DIGESTS) : 1;
+    digestCount =
+        hasChanged && index == commitIndex + 1 ? Math.min(digestCount + 1, MAX_DIGESTS) : 1;
     commitIndex = index;
     digests[Math.floorMod(index, MAX_DIGESTS)] = digest;
     hasChanged = true;
@@ -77,7 +78,11 @@ public final class CommitSender implements Agent {
         .commitIndex(commitIndex)
         .commitDigest(digests[Math.floorMod(commitIndex, MAX_DIGESTS)]);
     for (int age = 1; age < digestCount; age++) {
-      outbox.getBuffer().putLong(encoder.limit() + (age - 1) * Long.BYTES, digests[Math.floorMod(commitIndex - age, MAX_DIGESTS)]);
+      outbox
+          .getBuffer()
+          .putLong(
+              encoder.limit() + (age - 1) * Long.BYTES,
+              digests[Math.floorMod(commitIndex - age, MAX_DIGESTS)]);
     }
   }
 }

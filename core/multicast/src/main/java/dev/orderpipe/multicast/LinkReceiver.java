@@ -206,7 +206,9 @@ public final class LinkReceiver implements Agent, MessageHandler {
     long index = commit.commitIndex();
     witness.recordCommit(index, commit.commitDigest());
     commits.recordCommit(index, commit.commitDigest());
-    for (int position = commit.limit(); position + Long.BYTES <= offset + length; position += Long.BYTES) {
+    for (int position = commit.limit();
+        position + Long.BYTES <= offset + length;
+        position += Long.BYTES) {
       commits.recordCommit(--index, buffer.getLong(position));
     }
   }

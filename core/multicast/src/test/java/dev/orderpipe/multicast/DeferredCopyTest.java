@@ -2,11 +2,11 @@ package dev.orderpipe.multicast;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.simulatedio.SimulatedPartition;
+import dev.orderpipe.simulatedio.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -55,7 +55,8 @@ class DeferredCopyTest {
   @Test
   void firstEntryOfACommitDoesNotWaitForTheLast() {
     SimulatedProcess sequencer = pipeline.simulation.createProcess("sequencer-1");
-    Transport transport = pipeline.partition.openNodeTransport(sequencer, NodeId.of(Role.SEQUENCER, 0));
+    Transport transport =
+        pipeline.partition.openNodeTransport(sequencer, NodeId.of(Role.SEQUENCER, 0));
     CommitSender commits = new CommitSender(transport);
     commits.recordCommit(11, TestNode.getLogDigest(11));
     commits.recordCommit(12, TestNode.getLogDigest(12));

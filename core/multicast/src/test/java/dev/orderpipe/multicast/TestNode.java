@@ -129,6 +129,13 @@ final class TestNode implements Agent {
         BatchDigest.chain(outputDigests.getLast(), index, inputDigest, 0, payload, offset, length);
     outputDigests.add(digest);
     sender.publish(
-        index, new BatchOrigin().set(getLogDigest(index), /* commitIndex= */ 0, 0), inputDigest, 0, digest, payload, offset, length);
+        index,
+        new BatchOrigin().set(getLogDigest(index), /* commitIndex= */ 0, 0),
+        inputDigest,
+        0,
+        digest,
+        payload,
+        offset,
+        length);
   }
 }

@@ -1,5 +1,6 @@
 package dev.orderpipe.recorder;
 
+import dev.orderpipe.feed.filter.RecordKeys;
 import dev.orderpipe.feed.exchange.FeedEnvelope;
 import dev.orderpipe.feed.exchange.SplitList;
 import dev.orderpipe.feed.exchange.TicketTable;
@@ -54,15 +55,8 @@ final class FeedServer implements Network.BulkHandler {
 
   private static final int MAX_WAITING_GATEWAYS = 112;
 
-  // A gateway's stream. It polls, because waking a thread would cost the polling thread's time.
-  private static final long STREAM_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
-  private static final long ACTIVE_POLL_INTERVAL_NS = TimeUnit.MICROSECONDS.toNanos(500);
-
-  /** Bounds the wake-ups of all streams together. */
-  private static final long POLL_INTERVAL_NS_PER_GATEWAY = TimeUnit.MICROSECONDS.toNanos(150);
-
-  private static final long POSITION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final long INACTIVE_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+  /** A gateway that is further behind scans by itself, so that it does not delay the others. */
+private static final int MAX_SHARED_BACKLOG = 32_768;
 
   /** An answer starts at {@code firstSequence}, and ends once it reaches one of the other two. */
   private record Extent(long firstSequence, long lastSequence, int minBytes) {}
@@ -91,6 +85,7 @@ final class FeedServer implements Network.BulkHandler {
   private final EntryRing ring;
   private final FeedProgress progress;
   private final StreamSender streams;
+private final GatewayStreams gatewayStreams;
 
   /**
    * A {@code ThreadLocal} would keep this server alive as long as any thread that it has served.
@@ -107,7 +102,8 @@ final class FeedServer implements Network.BulkHandler {
     this.ring = ring;
     this.streams = streams;
     environment = context.environment();
-    tickets = new TicketTable(environment.getRandom().nextLong());
+    gatewayStreams = new GatewayStreams(ring, progress, environment.getClock(), context.disk());
+tickets = new TicketTable(environment.getRandom().nextLong());
     slots = context.transport().getSlotChannel();
     AtomicLong sentBytes = environment.getMetrics().register("feed_sent_bytes_total");
     scratchFactory =
@@ -225,9 +221,10 @@ final class FeedServer implements Network.BulkHandler {
         gateways.admitSubscriber(
             request.subscriberId(), maxWaitMs > 0, /* isRedundant= */ false, arrivalNs);
     MessageSink sink = response.getInterimSink();
-    if (sink != null && maxWaitMs > 0) {
-      streamMatches(files, scan, gateway, sink, maxWaitMs);
-    }
+    if (sink != null && maxWaitMs > 0 && getLastSequence(files) - request.sequence() < MAX_SHARED_BACKLOG) {
+Scratch own = getScratch();
+gatewayStreams.serveStream(new GatewayStreams.Stream(scan, sink, own.encoder, own.interimMessage, maxWaitMs));
+}
     encodeResponse(
         files,
         scan.getFirstUnsentSequence(),
@@ -244,67 +241,6 @@ final class FeedServer implements Network.BulkHandler {
         response);
   }
 
-  /** Ends after {@code maxWaitMs} without a new entry, or when the connection is full. */
-  private void streamMatches(
-      RecordStore files,
-      FilterScan scan,
-      SubscriberTable.Subscriber gateway,
-      MessageSink sink,
-      int maxWaitMs)
-      throws IOException {
-    Clock clock = environment.getClock();
-    long startNs = clock.getMonotonicNs();
-    long sendNs = startNs;
-    long pollIntervalNs =
-        Math.max(ACTIVE_POLL_INTERVAL_NS, gateways.getCount() * POLL_INTERVAL_NS_PER_GATEWAY);
-    long scanEndSequence = getLastSequence(files);
-    for (long nowNs = startNs;
-        nowNs - startNs < STREAM_DURATION_NS;
-        nowNs = clock.getMonotonicNs()) {
-      long remainingMs = maxWaitMs - TimeUnit.NANOSECONDS.toMillis(nowNs - sendNs);
-      if (scan.getNextSequence() <= scanEndSequence) {
-        if (!tryScanEntries(files, scan, gateway)) {
-          return;
-        }
-      } else if (remainingMs <= 0) {
-        return;
-      } else {
-        if (progress.isIdle()) {
-          progress.awaitDecision(
-              () -> scan.getNextSequence() <= getLastSequence(files), (int) remainingMs);
-        } else {
-          files
-              .getDisk()
-              .pause(
-                  Math.max(
-                      pollIntervalNs,
-                      nowNs < gateway.activeDeadlineNs ? 0 : INACTIVE_POLL_INTERVAL_NS));
-        }
-        scanEndSequence = getLastSequence(files);
-        continue;
-      }
-      if (scan.isAwaited()) {
-        gateway.activeDeadlineNs = nowNs + STREAM_DURATION_NS;
-        progress.recordLiveSubscriber(nowNs);
-      }
-      if (scan.isAwaited()
-          || (nowNs - sendNs >= POSITION_INTERVAL_NS
-              && scan.getNextSequence() > scan.getFirstUnsentSequence())) {
-        sendNs = nowNs;
-        BulkMessage message = getScratch().interimMessage;
-        getScratch().encoder.beginAnswer(message);
-        scan.appendMatches(message);
-        getScratch()
-            .encoder
-            .finishAnswer(
-                message, FetchStatus.FOUND, /* nextSequence= */ 0, getLastSequence(files));
-        if (!sink.sendMessage(message)) {
-          return;
-        }
-      }
-    }
-  }
-
   private boolean tryScanEntries(
       RecordStore files, FilterScan scan, SubscriberTable.Subscriber gateway) throws IOException {
     BulkMessage entries = getScratch().scannedEntries;
@@ -316,7 +252,7 @@ final class FeedServer implements Network.BulkHandler {
         entries)) {
       return false;
     }
-    scan.scanEntries(getScratch().cursor.wrap(entries));
+    FilterScan.scanEntries(getScratch().cursor.wrap(entries), new RecordKeys(), scan);
     return !scan.hasOtherHistory();
   }
 

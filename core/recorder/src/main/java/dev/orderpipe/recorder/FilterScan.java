@@ -1,14 +1,16 @@
 package dev.orderpipe.recorder;
 
-import dev.orderpipe.feed.exchange.FeedReader;
-import dev.orderpipe.feed.filter.MatchWriter;
-import dev.orderpipe.feed.filter.OrderFilter;
-import dev.orderpipe.feed.format.BlockCursor;
-import dev.orderpipe.feed.format.DecidedEntry;
-import dev.orderpipe.io.BulkMessage;
-import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.record.BatchReader;
+import dev.orderpipe.feed.format.BlockCursor;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.io.BulkMessage;
+import dev.orderpipe.feed.format.DecidedEntry;
+import dev.orderpipe.feed.exchange.FeedReader;
 import java.io.IOException;
+import dev.orderpipe.feed.filter.MatchWriter;
+import org.jspecify.annotations.Nullable;
+import dev.orderpipe.feed.filter.OrderFilter;
+import dev.orderpipe.feed.filter.RecordKeys;
 
 /** Applies a gateway's filter to consecutive entries, for one request. Not thread-safe. */
 final class FilterScan {
@@ -28,20 +30,36 @@ final class FilterScan {
    *
    * @param matches is scratch space
    */
-  FilterScan(BulkMessage arguments, long sequence, int gatewayId, BulkMessage matches)
-      throws IOException {
+  FilterScan(BulkMessage arguments, long sequence, int gatewayId, BulkMessage matches) throws IOException {
     byte[] bytes = arguments.getArray();
-    filter =
-        OrderFilter.decodeFilter(
-            bytes,
-            arguments.getOffset() + Long.BYTES,
-            Math.max(0, arguments.getLength() - Long.BYTES));
+    filter = OrderFilter.decodeFilter(bytes, arguments.getOffset() + Long.BYTES, Math.max(0, arguments.getLength() - Long.BYTES));
     previousDigest = new Buffer(bytes).getLong(arguments.getOffset());
     firstUnsentSequence = sequence;
     nextSequence = sequence;
     this.gatewayId = gatewayId;
     this.matches = matches;
     matches.clear();
+  }
+
+  /** Decodes each record once for all {@code scans}. None may precede the first entry. */
+  static void scanEntries(BlockCursor entries, RecordKeys keys, FilterScan... scans) throws IOException {
+    for (DecidedEntry entry = entries.nextEntry(); entry != null; entry = entries.nextEntry()) {
+      for (FilterScan scan : scans) {
+        scan.checkDigest(entry);
+      }
+      BatchReader record = entry.getRecord();
+      while (entry.nextRecord()) {
+        boolean changesOrders = keys.tryDecode(record, entry.getReasonCode(), entry.getOriginalSequence());
+        if (changesOrders || record.isLastInRun()) {
+          for (FilterScan scan : scans) {
+            scan.scanRecord(entry, changesOrders ? keys : null);
+          }
+        }
+      }
+      for (FilterScan scan : scans) {
+        scan.passEntry(entry);
+      }
+    }
   }
 
   long getFirstUnsentSequence() {
@@ -52,7 +70,7 @@ final class FilterScan {
     return nextSequence;
   }
 
-  /** Returns whether an entry has contradicted the request's digest. */
+  /** Returns whether an entry has contradicted the request's digest, which ends the scan. */
   boolean hasOtherHistory() {
     return hasOtherHistory;
   }
@@ -60,21 +78,6 @@ final class FilterScan {
   /** Returns whether the gateway may be waiting: for a match, or to pass a record of its own. */
   boolean isAwaited() {
     return hasOwnRecord || matches.getLength() > 0;
-  }
-
-  /** {@code entries} must not start after {@link #getNextSequence}. */
-  void scanEntries(BlockCursor entries) throws IOException {
-    for (DecidedEntry entry = entries.nextEntry(); entry != null; entry = entries.nextEntry()) {
-      if (!isDigestChecked
-          && previousDigest != FeedReader.UNKNOWN_DIGEST
-          && entry.contradictsDigest(nextSequence - 1, previousDigest)) {
-        hasOtherHistory = true;
-        return;
-      }
-      if (entry.getLastSequence() >= nextSequence) {
-        scanEntry(entry);
-      }
-    }
   }
 
   /** Appends the matches since the last call, and the position after them. */
@@ -87,18 +90,28 @@ final class FilterScan {
     firstUnsentSequence = nextSequence;
   }
 
-  private void scanEntry(DecidedEntry entry) {
+  private void checkDigest(DecidedEntry entry) {
+    hasOtherHistory |=
+        !isDigestChecked
+            && previousDigest != FeedReader.UNKNOWN_DIGEST
+            && entry.contradictsDigest(nextSequence - 1, previousDigest);
+  }
+
+  private void scanRecord(DecidedEntry entry, @Nullable RecordKeys keys) {
     BatchReader record = entry.getRecord();
-    while (entry.nextRecord()) {
-      if (record.getSequence() >= nextSequence) {
-        hasOwnRecord |= record.getSessionId() == gatewayId;
-        if (filter.selectRecord(record, entry.getReasonCode(), entry.getOriginalSequence())) {
-          writer.appendMatch(record, entry.getReasonCode(), matches);
-        }
+    if (record.getSequence() >= nextSequence && !hasOtherHistory) {
+      hasOwnRecord |= record.getSessionId() == gatewayId;
+      if (keys != null && filter.selectRecord(keys)) {
+        writer.appendMatch(record, entry.getReasonCode(), matches);
       }
     }
-    nextSequence = entry.getLastSequence() + 1;
-    previousDigest = entry.getDigest();
-    isDigestChecked = true;
+  }
+
+  private void passEntry(DecidedEntry entry) {
+    if (entry.getLastSequence() >= nextSequence && !hasOtherHistory) {
+      nextSequence = entry.getLastSequence() + 1;
+      previousDigest = entry.getDigest();
+      isDigestChecked = true;
+    }
   }
 }

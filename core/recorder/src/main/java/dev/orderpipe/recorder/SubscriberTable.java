@@ -32,8 +32,7 @@ final class SubscriberTable {
     private boolean waitsForDecisions;
     private boolean isRedundant;
 
-    /** Until then, a gateway's stream looks for new entries more often. */
-    volatile long activeDeadlineNs = Long.MIN_VALUE;
+    
   }
 
   private final Map<Long, Subscriber> subscribersById = new HashMap<>();
@@ -70,9 +69,7 @@ final class SubscriberTable {
     return subscriber;
   }
 
-  synchronized int getCount() {
-    return subscribersById.size();
-  }
+  
 
   private boolean isFull(boolean waitsForDecisions) {
     return subscribersById.size() >= maxCount

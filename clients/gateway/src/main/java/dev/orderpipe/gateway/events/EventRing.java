@@ -44,7 +44,7 @@ public final class EventRing {
 
   // The file's header.
   private static final int MAGIC_OFFSET = 0;
-  private static final int CRASH_COUNT = 8;
+  private static final int GENERATION = 8;
   private static final int ALLOCATED_BYTES = 12;
   private static final int HEAD = 16;
   private static final int TAIL = 24;
@@ -75,14 +75,14 @@ public final class EventRing {
 
   /**
    * Loads the ring in {@code bytes}, whose first {@link #MIN_BYTES} are allocated, or creates one
-   * if they hold none, or if {@code crashCount} has changed.
+   * if they hold none, or if {@code generation} has changed.
    */
-  public EventRing(ByteBuffer bytes, Allocator allocator, int crashCount, long epochMicros) {
+  public EventRing(ByteBuffer bytes, Allocator allocator, int generation, long epochMicros) {
     this.bytes = bytes.order(ByteOrder.LITTLE_ENDIAN);
     this.allocator = allocator;
     capacity = (bytes.capacity() - DATA_OFFSET) & ~KIND_MASK;
     if (bytes.getLong(MAGIC_OFFSET) != MAGIC
-        || bytes.getInt(CRASH_COUNT) != crashCount
+        || bytes.getInt(GENERATION) != generation
         || bytes.getInt(CAPACITY) != capacity) {
       // No ring is written at 256 bytes per microsecond, so these exceed all earlier offsets.
       long firstOffset = Math.ceilDiv(epochMicros * 256 + 1, capacity) * capacity;
@@ -90,7 +90,7 @@ public final class EventRing {
       bytes.putLong(HEAD, firstOffset).putLong(TAIL, firstOffset).putInt(CAPACITY, capacity);
       bytes.putLong(SECRET, new SecureRandom().nextLong()).putInt(ALLOCATED_BYTES, MIN_BYTES);
       VarHandle.storeStoreFence();
-      bytes.putInt(CRASH_COUNT, crashCount).putLong(MAGIC_OFFSET, MAGIC);
+      bytes.putInt(GENERATION, generation).putLong(MAGIC_OFFSET, MAGIC);
     }
     secret = bytes.getLong(SECRET);
     head = bytes.getLong(HEAD);

@@ -153,6 +153,36 @@ class FixEventTest {
   }
 
   @Test
+void aPendingCancelOfAnOrderThatIsNotFollowedEndsByItsStatus() throws IOException {
+connection.sendMessage('F', 2, CANCEL);
+pipeline.answerAt(7, Reason.PENDING, /* wasOrderUnchanged= */ true);
+feed.passSequence(8);
+fixture.runApplication();
+connection.expectMessage("150=6", "11=C", "58=pending");
+
+fixture.advanceTime(Duration.ofMillis(100));
+pipeline.answerStatusQuery(OrderStatus.PENDING_CANCEL, Reason.OK);
+fixture.advanceTime(Duration.ofSeconds(1));
+pipeline.answerCall(0, Reason.TIMEOUT, false);
+connection.expectNoMessage();
+fixture.advanceTime(Duration.ofSeconds(1));
+pipeline.answerStatusQuery(OrderStatus.CANCELLED, Reason.OK);
+connection.expectMessage("150=I", "39=4", "11=C", "41=A");
+fixture.advanceTime(Duration.ofSeconds(2));
+assertThat(pipeline.calls).isEmpty();
+}
+
+@Test
+void anAnswerOfALostHistoryHidesNoEventWithItsSequenceNumber() throws IOException {
+connection.sendMessage('D', 2, ORDER);
+pipeline.acceptCall();
+connection.expectMessage("17=0-7" + HISTORY);
+pipeline.historyId = 0xcd;
+accept(createOrder("B"));
+connection.expectMessage("11=B", "17=0-7-00000000000000cd");
+}
+
+@Test
   void reportsEachOrderOfABulkRequestAndNoOtherClientsOrder() throws IOException {
     placeOrder();
     accept(createOrder("G").setTimeInForce(TimeInForce.GTC));

@@ -24,7 +24,7 @@ public final class OrderFilter {
   private static final int MAX_WORD_COUNT = 1 << 14;
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
 
-  private final RequestReader request = new RequestReader();
+  
   private final long[] words;
 
   /** Every order of these is selected, whatever its client. */
@@ -58,7 +58,9 @@ public final class OrderFilter {
         || input.remaining() != Long.BYTES * (wordCount + 2L * rangeCount + groupCount)) {
       throw new IOException("the order filter of " + length + " bytes is malformed");
     }
-    long[] words = LongStream.generate(input::getLong).limit(wordCount).toArray();
+    long[] words = new long[wordCount];
+input.asLongBuffer().get(words);
+input.position(input.position() + wordCount * Long.BYTES);
     List<AccountRanges.Range> ranges = new ArrayList<>();
     for (int index = 0; index < rangeCount; index++) {
       ranges.add(new AccountRanges.Range(input.getLong(), input.getLong()));
@@ -86,64 +88,28 @@ public final class OrderFilter {
   }
 
   /** Adds an account, or a {@link RequestReader#getClientHash client's hash}. */
-  public void addKey(long key) {
-    long hash = hashKey(key);
-    keyCount += containsKey(key) ? 0 : 1;
-    words[getWordIndex(hash)] |= getMask(hash);
-  }
+  public void addKey(long key) { addHash(hashKey(key)); }
 
   /** Returns whether a filter that is created for the present keys would be larger. */
   public boolean isUndersized() {
     return words.length < MAX_WORD_COUNT && (long) keyCount * BITS_PER_KEY > words.length * 64L;
   }
 
-  /**
-   * {@code originalSequence} is 0 except for a retry, which changes nothing and is not selected.
-   */
-  public boolean selectRecord(BatchReader record, byte reasonCode, long originalSequence) {
-    RecordType type = record.getRecordType();
-    Reason reason = Reason.fromCode(reasonCode);
-    if (reason == null || originalSequence != 0 || record.isLegacy()) {
-      return false;
-    }
-    if (type == RecordType.ORDER) {
-      return createsOrder(reason) && selectOrder(request.wrap(record));
-    }
-    if (reason.outcome() != Outcome.ACCEPTED) {
-      return false;
-    }
-    if (type.hasOrderId() || type == RecordType.MASS_CANCEL) {
-      return containsKey(request.wrap(record).getAccount());
-    }
-    return type == RecordType.END_OF_DAY
-        || type == RecordType.KILL_SWITCH
-        || type == RecordType.SPLIT_COMMITTED;
-  }
+  public boolean selectRecord(RecordKeys keys) {
+if (keys.scope != RecordKeys.Scope.NEW_ORDER) { return keys.scope == RecordKeys.Scope.PARTITION || containsHash(keys.accountHash); }
+boolean isSelected = (keys.clientHash != 0 && containsHash(keys.clientHash)) || accounts.contains(keys.account);
+if (isSelected) { addHash(keys.accountHash); }
+return isSelected;
+}
 
-  /** Excludes the decisions that leave the order's key unused, or that concern another order. */
-  private static boolean createsOrder(Reason reason) {
-    return switch (reason) {
-      case ID_CONFLICT, ID_IN_USE, POSSIBLE_DUPLICATE, DAY_REQUIRED, MALFORMED -> false;
-      default -> reason.outcome().isDecision();
-    };
-  }
+private void addHash(long hash) {
+keyCount += containsHash(hash) ? 0 : 1;
+words[getWordIndex(hash)] |= getMask(hash);
+}
 
-  private boolean selectOrder(RequestReader order) {
-    long clientHash = order.getClientHash();
-    boolean isSelected =
-        (clientHash != 0 && containsKey(clientHash)) || accounts.contains(order.getAccount());
-    if (isSelected) {
-      addKey(order.getAccount());
-    }
-    return isSelected;
-  }
+private boolean containsHash(long hash) { return (~words[getWordIndex(hash)] & getMask(hash)) == 0; }
 
-  private boolean containsKey(long key) {
-    long hash = hashKey(key);
-    return (~words[getWordIndex(hash)] & getMask(hash)) == 0;
-  }
-
-  private int getWordIndex(long hash) {
+private int getWordIndex(long hash) {
     return (int) (hash >>> Integer.SIZE) & (words.length - 1);
   }
 
@@ -152,7 +118,7 @@ public final class OrderFilter {
     return (1L << hash) | (1L << (hash >>> 6)) | (1L << (hash >>> 12));
   }
 
-  /** Returns a bijective mix of {@code key}. */
+  /** Returns a bijective mix of {@code key}, which keeps 0. */
   public static long hashKey(long key) {
     long mixed = (key ^ (key >>> 30)) * 0xbf58_476d_1ce4_e5b9L;
     mixed = (mixed ^ (mixed >>> 27)) * 0x94d0_49bb_1331_11ebL;

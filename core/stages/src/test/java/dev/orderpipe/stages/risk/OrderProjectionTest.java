@@ -1,5 +1,6 @@
 package dev.orderpipe.stages.risk;
 
+import dev.orderpipe.feed.filter.RecordKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.client.Request;
@@ -195,7 +196,8 @@ class OrderProjectionTest {
     LongStream.of(1, 2).forEach(filter::addKey);
     BulkMessage matches = new BulkMessage();
     byte reason = StageOutputs.getReplyReason(reply);
-    if (filter.selectRecord(logged, reason, StageOutputs.getOriginalSequence(reply))) {
+    RecordKeys keys = new RecordKeys();
+if (keys.tryDecode(logged, reason, StageOutputs.getOriginalSequence(reply)) && filter.selectRecord(keys)) {
       new MatchWriter().appendMatch(logged, reason, matches);
     }
     new MatchWriter().appendPosition(logged.getSequence() + 1, 0, matches);

@@ -1,5 +1,6 @@
 package dev.orderpipe.gateway.fix.order;
 
+import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.gateway.auth.Client;
 import dev.orderpipe.gateway.events.EventCursor;
 import dev.orderpipe.gateway.events.OrderChange;
@@ -258,27 +259,46 @@ final class ClientReports {
     FixRequest request = exchange.request;
     FixAnswer answer = exchange.answer;
     long position = ExecIds.packPosition(answer.partition, answer.sequence);
-    boolean isDecision = answer.isDecision() && request.type != RequestType.STATUS_QUERY;
-    boolean isReported =
+    long key = ExecIds.computeKey(position, answer.historyId, 0);
+boolean isDecision = answer.isDecision() && request.type != RequestType.STATUS_QUERY;
+    if (exchange.mayBeReported && exchange.isPendingReported() && answer.isDuplicate && answer.reason == Reason.PENDING && !exchange.isReportedByEvent()) {
+// An earlier process has reported that the request awaits the venue, or has died before.
+exchange.isPollingVenue = true;
+exchange.mayBeReported = false;
+}
+boolean isReported =
         exchange.isReportedByEvent()
-            || (isDecision && exchange.mayBeReported && sentReports.containsKey(position));
-    // A request of a session that the client has reset gets a report only after a pending one.
+            || (isDecision && exchange.mayBeReported && sentReports.containsKey(key));
+    if (exchange.isPollingVenue && answer.isPendingAtVenue(request.type)) {
+exchange.isWaiting = true;
+return;
+}
+// A request of a session that the client has reset gets a report only after a pending one.
     if (!isReported && (exchange.isPendingReported() || !exchange.getOutput().isClosed())) {
       if (isDecision) {
-        sentReports.addReport(output.getStore().getNextNumber(), position, position);
+        sentReports.addReport(output.getStore().getNextNumber(), position, key);
       }
       router.addFillTotals(request, answer);
       router.answerWriter.sendReport(request, answer, exchange.route, output);
       if (request.type == RequestType.ORDER && answer.isAccepted()) {
-        addOrder(hashOrder(request.account, request.id), exchange.route);
-      }
-    }
-    exchange.release();
+        addOrder(hashOrder(request.account, request.id), exchange.route); }
+if (awaitsVenueWithoutEvents(exchange) && router.venueWaiter.test(exchange)) { return; }
+}
+exchange.release();
   }
 
-  private void reportEvent(OrderEvent event, long nextOffset) {
+  /** The events have passed the request without reporting it, so the book lacks its order. */
+private boolean awaitsVenueWithoutEvents(Exchange exchange) {
+FixAnswer answer = exchange.answer;
+return exchange.request.type.changesOrder()
+&& answer.isAccepted() && answer.reason == Reason.PENDING
+&& (!answer.isDuplicate || (exchange.isPendingReported() && answer.isPendingAtVenue(exchange.request.type)))
+&& dependsOnEvents(exchange) && hasHistory() && hasPassed(answer.partition, answer.sequence);
+}
+
+private void reportEvent(OrderEvent event, long nextOffset) {
     long position = ExecIds.packPosition(event.partition, event.sequence);
-    long key = ExecIds.computeKey(position, event.isBulk() ? event.orderSequence : 0);
+    long key = ExecIds.computeKey(position, router.findHistoryId(event), event.isBulk() ? event.orderSequence : 0);
     if (!sentReports.containsKey(key) && client.permissions().accounts().contains(event.account)) {
       sendEarlierAnswers(event);
       Exchange cause =

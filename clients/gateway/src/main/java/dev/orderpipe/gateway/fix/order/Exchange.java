@@ -67,7 +67,12 @@ final class Exchange {
   /** Whether it has a pending report, and no attempt is in progress. */
   boolean isWaiting;
 
-  /** Whether a further attempt may only repeat the decision of an order or a replace. */
+  /** Whether its decision is {@code pending}, and only a status query can tell the venue's answer. */
+boolean isPollingVenue;
+
+long nextPollNs;
+
+/** Whether a further attempt may only repeat the decision of an order or a replace. */
   boolean isExpired;
 
   private final Pipeline.Listener decisionListener = this::onDecision;
@@ -115,6 +120,7 @@ final class Exchange {
     reportedSequence = 0;
     pendingSinceMicros = 0;
     isExpired = false;
+isPollingVenue = false;
 
     answer.reset();
     beginAttempt();
@@ -191,7 +197,19 @@ final class Exchange {
     }
   }
 
-  void finishUndecided(Reason cause) {
+  /** Continues as after a repeated decision, which needs no further row in the audit. */
+void pollVenue() {
+statusReason = null;
+isWaiting = false;
+answer.pendingText = null;
+answer.undecidedReason = null;
+answer.order = null;
+answer.isStatusUnknown = false;
+answer.isDuplicate = true;
+continueAfterResults();
+}
+
+void finishUndecided(Reason cause) {
     answer.setUndecided(cause);
     completionListener.accept(this);
   }

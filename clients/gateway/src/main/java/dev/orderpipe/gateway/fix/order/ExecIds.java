@@ -26,7 +26,7 @@ public final class ExecIds {
     return orderSequence == 0 ? target : target.appendCharacter('-').appendNumber(orderSequence);
   }
 
-  /** Packs a record's position. It is also the key of an ExecID without an order's number. */
+  /** Packs a record's position. */
   static long packPosition(int partition, long sequence) {
     return ((long) partition << SEQUENCE_BITS) | sequence;
   }
@@ -39,9 +39,7 @@ public final class ExecIds {
     return position & ((1L << SEQUENCE_BITS) - 1);
   }
 
-  static long computeKey(long position, long orderSequence) {
-    return orderSequence == 0
-        ? position
-        : OrderFilter.hashKey(OrderFilter.hashKey(position) + orderSequence);
-  }
+  static long computeKey(long position, long historyId, long orderSequence) {
+return OrderFilter.hashKey(position ^ historyId) + orderSequence;
+}
 }

@@ -1,5 +1,6 @@
 package dev.orderpipe.gateway.fix.order;
 
+import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.client.OrderState;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.protocol.Outcome;
@@ -195,7 +196,12 @@ final class FixAnswer {
     return pendingText == null && !isRejected();
   }
 
-  boolean isRejected() {
+  /** Returns whether a status query has found the cancel or the replace still pending. */
+boolean isPendingAtVenue(RequestType type) {
+return order != null && order.status().isOpen() && (type == RequestType.CANCEL ? order.status() == OrderStatus.PENDING_CANCEL : order.packedPendingPrice() != 0);
+}
+
+boolean isRejected() {
     return pendingText == null && (error != null || reason.outcome() == Outcome.REJECTED);
   }
 

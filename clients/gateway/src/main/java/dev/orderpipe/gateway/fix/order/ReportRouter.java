@@ -1,5 +1,6 @@
 package dev.orderpipe.gateway.fix.order;
 
+import java.util.function.Predicate;
 import dev.orderpipe.client.OrderState;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.gateway.dispatch.Pipeline;
@@ -37,7 +38,10 @@ final class ReportRouter implements Agent {
   final KnownOrders knownOrders = new KnownOrders();
   final FieldValue scratchText = new FieldValue();
 
-  private final List<ClientReports> clients = new ArrayList<>();
+  /** Keeps a reported request until the venue has answered it, or returns false. */
+final Predicate<Exchange> venueWaiter;
+
+private final List<ClientReports> clients = new ArrayList<>();
   private final Long2ObjectHashMap<ClientReports> clientsByHash = new Long2ObjectHashMap<>();
   private final List<ClientReports> dropCopies = new ArrayList<>();
   private final Deque<ClientReports> holdingClients = new ArrayDeque<>();
@@ -63,7 +67,8 @@ final class ReportRouter implements Agent {
   private int sliceIndex;
 
   /** {@code timerListener} gets each client ten times a second. */
-  ReportRouter(OrderApplication.Context context, Consumer<ClientReports> timerListener) {
+  ReportRouter(OrderApplication.Context context, Consumer<ClientReports> timerListener, Predicate<Exchange> venueWaiter) {
+this.venueWaiter = venueWaiter;
     this.timerListener = timerListener;
     events = context.events();
     pipeline = context.pipeline();
@@ -80,7 +85,9 @@ final class ReportRouter implements Agent {
         });
   }
 
-  long getNowNs() {
+  long findHistoryId(OrderEvent event) { return pipeline.findHistoryId(event.partition, event.sequence); }
+
+long getNowNs() {
     return clock.getMonotonicNs();
   }
 
@@ -98,7 +105,7 @@ final class ReportRouter implements Agent {
     scratchAnswer.reason = order.reason;
     scratchAnswer.partition = order.partition;
     scratchAnswer.sequence = order.sequence;
-    scratchAnswer.historyId = pipeline.findHistoryId(order.partition, order.sequence);
+    scratchAnswer.historyId = findHistoryId(order);
     scratchAnswer.orderDay = TradingDays.fromEpochDay(order.day);
     return scratchAnswer;
   }

@@ -16,7 +16,7 @@ import org.agrona.collections.LongHashSet;
  */
 final class SentReports {
   private static final Pattern EXEC_ID =
-      Pattern.compile("\00117=([0-9]{1,4})-([0-9]{1,14})-[0-9a-f]{16}(?:-([0-9]{1,14}))?\001");
+      Pattern.compile("\00117=([0-9]{1,4})-([0-9]{1,14})-([0-9a-f]{16})(?:-([0-9]{1,14}))?\001");
 
   // The values of an entry.
   private static final int MESSAGE_NUMBER = 0;
@@ -73,8 +73,9 @@ final class SentReports {
         long position =
             ExecIds.packPosition(
                 Integer.parseInt(execId.group(1)), Long.parseLong(execId.group(2)));
-        long orderSequence = execId.group(3) == null ? 0 : Long.parseLong(execId.group(3));
-        addReport(number, position, ExecIds.computeKey(position, orderSequence));
+        long orderSequence = execId.group(4) == null ? 0 : Long.parseLong(execId.group(4));
+long historyId = Long.parseUnsignedLong(execId.group(3), 16);
+        addReport(number, position, ExecIds.computeKey(position, historyId, orderSequence));
       }
     }
   }

@@ -104,10 +104,10 @@ public final class StoreDirectory implements StoreProvider, Closeable {
     return isLocked;
   }
 
-  /** The file keeps the size that it was created with. */
-  public synchronized EventRing openEventRing(long epochMicros) throws IOException {
+  /** The file keeps the size that it was created with. Another cluster's events are discarded. */
+public synchronized EventRing openEventRing(long clusterId, long epochMicros) throws IOException {
     lockDirectory();
-    return openRing(directory.resolve(EVENT_FILE), eventBytes, epochMicros);
+    return openRing(directory.resolve(EVENT_FILE), eventBytes, Long.hashCode(clusterId) + crashCount, epochMicros);
   }
 
   /** Replaces the previous scratch ring by an empty one, {@code divisor} times smaller. */
@@ -116,10 +116,10 @@ public final class StoreDirectory implements StoreProvider, Closeable {
     try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
       channel.truncate(0);
     }
-    return openRing(file, (int) (Files.size(directory.resolve(EVENT_FILE)) / divisor), 0);
+    return openRing(file, (int) (Files.size(directory.resolve(EVENT_FILE)) / divisor), 0, 0);
   }
 
-  private EventRing openRing(Path file, int byteCount, long epochMicros) throws IOException {
+  private EventRing openRing(Path file, int byteCount, int generation, long epochMicros) throws IOException {
     try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
       long size =
           channel.size() > EventRing.MIN_BYTES
@@ -130,9 +130,7 @@ public final class StoreDirectory implements StoreProvider, Closeable {
       }
       return new EventRing(
           channel.map(FileChannel.MapMode.READ_WRITE, 0, size),
-          (offset, count) -> tryAllocate(file, offset, count, /* minFreeBytes= */ 0),
-          crashCount,
-          epochMicros);
+          (offset, count) -> tryAllocate(file, offset, count, /* minFreeBytes= */ 0), generation, epochMicros);
     }
   }
 

@@ -1,0 +1,196 @@
+package dev.orderpipe.recorder;
+
+import java.util.ArrayList;
+import dev.orderpipe.feed.format.BlockCursor;
+import dev.orderpipe.io.BulkMessage;
+import dev.orderpipe.io.Clock;
+import dev.orderpipe.io.Disk;
+import dev.orderpipe.feed.message.FetchStatus;
+import java.io.IOException;
+import java.util.List;
+import dev.orderpipe.io.MessageSink;
+import dev.orderpipe.feed.filter.RecordKeys;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Streams their matches to the gateways that are up to date. One of their connections' threads at a
+ * time is the <i>driver</i>, which scans the ring once for all, while the others wait. It polls,
+ * because waking it would take the polling thread's time. See journal/order-reports.md.
+ */
+final class GatewayStreams {
+  /** The next request proves that the gateway still exists, and renews its filter. */
+  private static final long MAX_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long MIN_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** Bounds the messages of all streams together. */
+  private static final long POLL_INTERVAL_NS_PER_STREAM = TimeUnit.MICROSECONDS.toNanos(300);
+
+  /** A gateway without matches learns its position so often. */
+  private static final long POSITION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final int SCAN_BYTES = 64 << 10;
+
+  /** One request's interim answers. {@code message} must outlast the handler of {@code sink}. */
+  static final class Stream {
+    private final Semaphore signal = new Semaphore(0);
+    private final FilterScan scan;
+    private final MessageSink sink;
+    private final ResponseEncoder encoder;
+    private final BulkMessage message;
+    private final long idleTimeoutNs;
+    private long startNs;
+    private long sendNs;
+    private volatile boolean isEnded;
+
+    Stream(FilterScan scan, MessageSink sink, ResponseEncoder encoder, BulkMessage message, int maxWaitMs) {
+      this.scan = scan;
+      this.sink = sink;
+      this.encoder = encoder;
+      this.message = message;
+      idleTimeoutNs = TimeUnit.MILLISECONDS.toNanos(maxWaitMs);
+    }
+  }
+
+  private final EntryRing ring;
+  private final FeedProgress progress;
+  private final Clock clock;
+  private final Disk disk;
+
+  // Guarded by this.
+  private final List<Stream> joiningStreams = new ArrayList<>();
+  private boolean hasDriver;
+
+  // These belong to the driver.
+  private final List<Stream> streams = new ArrayList<>();
+  private final BulkMessage entries = new BulkMessage();
+  private final BlockCursor cursor = new BlockCursor();
+  private final RecordKeys keys = new RecordKeys();
+  private FilterScan[] scans = {};
+
+  /** {@code disk} only provides the pauses. */
+  GatewayStreams(EntryRing ring, FeedProgress progress, Clock clock, Disk disk) {
+    this.ring = ring;
+    this.progress = progress;
+    this.clock = clock;
+    this.disk = disk;
+  }
+
+  /** Returns when {@code stream} has ended. Its scan may have unsent matches. */
+  void serveStream(Stream stream) throws IOException {
+    stream.startNs = clock.getMonotonicNs();
+    stream.sendNs = stream.startNs;
+    boolean isDriver;
+    synchronized (this) {
+      joiningStreams.add(stream);
+      isDriver = !hasDriver;
+      hasDriver = true;
+    }
+    if (!isDriver) {
+      stream.signal.acquireUninterruptibly();
+    }
+    if (!stream.isEnded) {
+      try {
+        while (!stream.isEnded) {
+          runRound(stream);
+        }
+      } finally {
+        appointDriver(stream);
+      }
+    }
+  }
+
+  private synchronized void appointDriver(Stream endedStream) {
+    streams.addAll(joiningStreams);
+    joiningStreams.clear();
+    streams.remove(endedStream);
+    scans = listScans();
+    hasDriver = !streams.isEmpty();
+    if (hasDriver) {
+      streams.getLast().signal.release();
+    }
+  }
+
+  private void runRound(Stream driverStream) throws IOException {
+    long lastSequence = ring.getLastSequence();
+    synchronized (this) {
+      if (streams.addAll(joiningStreams)) {
+        joiningStreams.clear();
+        scans = listScans();
+      }
+    }
+    long missingSequence = scanThrough(lastSequence);
+    long nowNs = clock.getMonotonicNs();
+    for (int index = streams.size() - 1; index >= 0; index--) {
+      Stream stream = streams.get(index);
+      if (stream.scan.getNextSequence() <= missingSequence || !trySendMatches(stream, lastSequence, nowNs)) {
+        streams.remove(index);
+        scans = listScans();
+        stream.isEnded = true;
+        stream.signal.release();
+      }
+    }
+    if (!driverStream.isEnded) {
+      awaitEntries(lastSequence);
+    }
+  }
+
+  /** Returns 0, or the sequence number of a scan that the ring no longer has. */
+  private long scanThrough(long lastSequence) throws IOException {
+    while (true) {
+      long sequence = Long.MAX_VALUE;
+      for (FilterScan scan : scans) {
+        sequence = scan.hasOtherHistory() ? sequence : Math.min(sequence, scan.getNextSequence());
+      }
+      if (sequence > lastSequence) {
+        return 0;
+      }
+      long number = ring.findEntry(sequence);
+      entries.clear();
+      if (number == EntryRing.NOT_FOUND
+          || ring.getFirstSequence(number) > sequence
+          || ring.copyEntries(number, lastSequence, SCAN_BYTES, entries) == 0) {
+        return sequence;
+      }
+      FilterScan.scanEntries(cursor.wrapEntries(entries), keys, scans);
+    }
+  }
+
+  /** Returns false if the stream must end. */
+  private boolean trySendMatches(Stream stream, long lastSequence, long nowNs) {
+    FilterScan scan = stream.scan;
+    boolean hasProgressed = scan.getNextSequence() > scan.getFirstUnsentSequence();
+    if (scan.hasOtherHistory() || nowNs - stream.startNs >= MAX_DURATION_NS) {
+      return false;
+    }
+    if (scan.isAwaited()) {
+      progress.recordLiveSubscriber(nowNs);
+    } else if (!hasProgressed || nowNs - stream.sendNs < POSITION_INTERVAL_NS) {
+      return hasProgressed || nowNs - stream.sendNs < stream.idleTimeoutNs;
+    }
+    stream.sendNs = nowNs;
+    stream.encoder.beginAnswer(stream.message);
+    scan.appendMatches(stream.message);
+    stream.encoder.finishAnswer(stream.message, FetchStatus.FOUND, /* nextSequence= */ 0, lastSequence);
+    try {
+      return stream.sink.sendMessage(stream.message);
+    } catch (IOException _) {
+      // The connection's thread gets the same failure when it writes the response.
+      return false;
+    }
+  }
+
+  private void awaitEntries(long lastSequence) throws IOException {
+    if (progress.isIdle()) {
+      int timeoutMs = (int) TimeUnit.NANOSECONDS.toMillis(POSITION_INTERVAL_NS / 2);
+      progress.awaitDecision(() -> ring.getLastSequence() > lastSequence, timeoutMs);
+    } else {
+      disk.pause(Math.max(MIN_POLL_INTERVAL_NS, streams.size() * POLL_INTERVAL_NS_PER_STREAM));
+    }
+  }
+
+  private FilterScan[] listScans() {
+    return streams.stream().map(stream -> stream.scan).toArray(FilterScan[]::new);
+  }
+}

@@ -41,7 +41,9 @@ final class EventService implements Closeable {
           "Order events are kept only in memory, so no stream of them resumes after a restart");
     }
     EventRing ring =
-        stores == null ? createMemoryRing(1) : stores.openEventRing(access.config().clusterId(), clock.getEpochMicros());
+        stores == null
+            ? createMemoryRing(1)
+            : stores.openEventRing(access.config().clusterId(), clock.getEpochMicros());
     events = new OrderEvents(ring, dispatcher::getPartitionMap, clock);
     follower =
         new FeedFollower(

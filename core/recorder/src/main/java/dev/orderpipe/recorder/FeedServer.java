@@ -1,9 +1,9 @@
 package dev.orderpipe.recorder;
 
-import dev.orderpipe.feed.filter.RecordKeys;
 import dev.orderpipe.feed.exchange.FeedEnvelope;
 import dev.orderpipe.feed.exchange.SplitList;
 import dev.orderpipe.feed.exchange.TicketTable;
+import dev.orderpipe.feed.filter.RecordKeys;
 import dev.orderpipe.feed.format.BlockCursor;
 import dev.orderpipe.feed.message.FetchRequestDecoder;
 import dev.orderpipe.feed.message.FetchStatus;
@@ -56,7 +56,7 @@ final class FeedServer implements Network.BulkHandler {
   private static final int MAX_WAITING_GATEWAYS = 112;
 
   /** A gateway that is further behind scans by itself, so that it does not delay the others. */
-private static final int MAX_SHARED_BACKLOG = 32_768;
+  private static final int MAX_SHARED_BACKLOG = 32_768;
 
   /** An answer starts at {@code firstSequence}, and ends once it reaches one of the other two. */
   private record Extent(long firstSequence, long lastSequence, int minBytes) {}
@@ -85,7 +85,7 @@ private static final int MAX_SHARED_BACKLOG = 32_768;
   private final EntryRing ring;
   private final FeedProgress progress;
   private final StreamSender streams;
-private final GatewayStreams gatewayStreams;
+  private final GatewayStreams gatewayStreams;
 
   /**
    * A {@code ThreadLocal} would keep this server alive as long as any thread that it has served.
@@ -103,7 +103,7 @@ private final GatewayStreams gatewayStreams;
     this.streams = streams;
     environment = context.environment();
     gatewayStreams = new GatewayStreams(ring, progress, environment.getClock(), context.disk());
-tickets = new TicketTable(environment.getRandom().nextLong());
+    tickets = new TicketTable(environment.getRandom().nextLong());
     slots = context.transport().getSlotChannel();
     AtomicLong sentBytes = environment.getMetrics().register("feed_sent_bytes_total");
     scratchFactory =
@@ -221,10 +221,13 @@ tickets = new TicketTable(environment.getRandom().nextLong());
         gateways.admitSubscriber(
             request.subscriberId(), maxWaitMs > 0, /* isRedundant= */ false, arrivalNs);
     MessageSink sink = response.getInterimSink();
-    if (sink != null && maxWaitMs > 0 && getLastSequence(files) - request.sequence() < MAX_SHARED_BACKLOG) {
-Scratch own = getScratch();
-gatewayStreams.serveStream(new GatewayStreams.Stream(scan, sink, own.encoder, own.interimMessage, maxWaitMs));
-}
+    if (sink != null
+        && maxWaitMs > 0
+        && getLastSequence(files) - request.sequence() < MAX_SHARED_BACKLOG) {
+      Scratch own = getScratch();
+      gatewayStreams.serveStream(
+          new GatewayStreams.Stream(scan, sink, own.encoder, own.interimMessage, maxWaitMs));
+    }
     encodeResponse(
         files,
         scan.getFirstUnsentSequence(),

@@ -1,16 +1,16 @@
 package dev.orderpipe.recorder;
 
-import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.feed.format.BlockCursor;
-import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.io.BulkMessage;
-import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.feed.exchange.FeedReader;
-import java.io.IOException;
 import dev.orderpipe.feed.filter.MatchWriter;
-import org.jspecify.annotations.Nullable;
 import dev.orderpipe.feed.filter.OrderFilter;
 import dev.orderpipe.feed.filter.RecordKeys;
+import dev.orderpipe.feed.format.BlockCursor;
+import dev.orderpipe.feed.format.DecidedEntry;
+import dev.orderpipe.io.BulkMessage;
+import dev.orderpipe.protocol.Buffer;
+import dev.orderpipe.protocol.record.BatchReader;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a gateway's filter to consecutive entries, for one request. Not thread-safe. */
 final class FilterScan {
@@ -30,9 +30,14 @@ final class FilterScan {
    *
    * @param matches is scratch space
    */
-  FilterScan(BulkMessage arguments, long sequence, int gatewayId, BulkMessage matches) throws IOException {
+  FilterScan(BulkMessage arguments, long sequence, int gatewayId, BulkMessage matches)
+      throws IOException {
     byte[] bytes = arguments.getArray();
-    filter = OrderFilter.decodeFilter(bytes, arguments.getOffset() + Long.BYTES, Math.max(0, arguments.getLength() - Long.BYTES));
+    filter =
+        OrderFilter.decodeFilter(
+            bytes,
+            arguments.getOffset() + Long.BYTES,
+            Math.max(0, arguments.getLength() - Long.BYTES));
     previousDigest = new Buffer(bytes).getLong(arguments.getOffset());
     firstUnsentSequence = sequence;
     nextSequence = sequence;
@@ -42,14 +47,16 @@ final class FilterScan {
   }
 
   /** Decodes each record once for all {@code scans}. None may precede the first entry. */
-  static void scanEntries(BlockCursor entries, RecordKeys keys, FilterScan... scans) throws IOException {
+  static void scanEntries(BlockCursor entries, RecordKeys keys, FilterScan... scans)
+      throws IOException {
     for (DecidedEntry entry = entries.nextEntry(); entry != null; entry = entries.nextEntry()) {
       for (FilterScan scan : scans) {
         scan.checkDigest(entry);
       }
       BatchReader record = entry.getRecord();
       while (entry.nextRecord()) {
-        boolean changesOrders = keys.tryDecode(record, entry.getReasonCode(), entry.getOriginalSequence());
+        boolean changesOrders =
+            keys.tryDecode(record, entry.getReasonCode(), entry.getOriginalSequence());
         if (changesOrders || record.isLastInRun()) {
           for (FilterScan scan : scans) {
             scan.scanRecord(entry, changesOrders ? keys : null);

@@ -1,15 +1,15 @@
 package dev.orderpipe.recorder;
 
-import java.util.ArrayList;
+import dev.orderpipe.feed.filter.RecordKeys;
 import dev.orderpipe.feed.format.BlockCursor;
+import dev.orderpipe.feed.message.FetchStatus;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Disk;
-import dev.orderpipe.feed.message.FetchStatus;
-import java.io.IOException;
-import java.util.List;
 import dev.orderpipe.io.MessageSink;
-import dev.orderpipe.feed.filter.RecordKeys;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
@@ -44,7 +44,12 @@ final class GatewayStreams {
     private long sendNs;
     private volatile boolean isEnded;
 
-    Stream(FilterScan scan, MessageSink sink, ResponseEncoder encoder, BulkMessage message, int maxWaitMs) {
+    Stream(
+        FilterScan scan,
+        MessageSink sink,
+        ResponseEncoder encoder,
+        BulkMessage message,
+        int maxWaitMs) {
       this.scan = scan;
       this.sink = sink;
       this.encoder = encoder;
@@ -124,7 +129,8 @@ final class GatewayStreams {
     long nowNs = clock.getMonotonicNs();
     for (int index = streams.size() - 1; index >= 0; index--) {
       Stream stream = streams.get(index);
-      if (stream.scan.getNextSequence() <= missingSequence || !trySendMatches(stream, lastSequence, nowNs)) {
+      if (stream.scan.getNextSequence() <= missingSequence
+          || !trySendMatches(stream, lastSequence, nowNs)) {
         streams.remove(index);
         scans = listScans();
         stream.isEnded = true;
@@ -172,7 +178,8 @@ final class GatewayStreams {
     stream.sendNs = nowNs;
     stream.encoder.beginAnswer(stream.message);
     scan.appendMatches(stream.message);
-    stream.encoder.finishAnswer(stream.message, FetchStatus.FOUND, /* nextSequence= */ 0, lastSequence);
+    stream.encoder.finishAnswer(
+        stream.message, FetchStatus.FOUND, /* nextSequence= */ 0, lastSequence);
     try {
       return stream.sink.sendMessage(stream.message);
     } catch (IOException _) {

@@ -31,8 +31,6 @@ final class SubscriberTable {
     private long requestNs;
     private boolean waitsForDecisions;
     private boolean isRedundant;
-
-    
   }
 
   private final Map<Long, Subscriber> subscribersById = new HashMap<>();
@@ -68,8 +66,6 @@ final class SubscriberTable {
     subscribersById.put(id, subscriber);
     return subscriber;
   }
-
-  
 
   private boolean isFull(boolean waitsForDecisions) {
     return subscribersById.size() >= maxCount

@@ -40,7 +40,7 @@ public final class EventCursor {
   /** Like {@link #seekOffset}. The changes before the start of {@code viewer} are lost too. */
   public EventCursor resumeAt(long newOffset, Subscription viewer) {
     seekOffset(newOffset);
-    hasLostEvents |= newOffset < viewer.startOffset;
+    hasLostEvents |= newOffset < viewer.getStartOffset();
     return this;
   }
 
@@ -59,20 +59,17 @@ public final class EventCursor {
   /**
    * Returns the next change before {@code endOffset}, which is valid until the next call. It can
    * return null before it has reached {@code endOffset}.
-   *
-   * @param viewer selects the events, or is null for all
    */
-  public @Nullable OrderEvent nextChange(long endOffset, @Nullable Subscription viewer) {
+  public @Nullable OrderEvent nextChange(long endOffset, OrderViewer viewer) {
     return findEvent(endOffset, viewer, /* readsStates= */ false);
   }
 
   /** Like {@link #nextChange}, for the last record before {@code endOffset} of each order. */
-  public @Nullable OrderEvent nextState(long endOffset, Subscription viewer) {
+  public @Nullable OrderEvent nextState(long endOffset, OrderViewer viewer) {
     return findEvent(endOffset, viewer, /* readsStates= */ true);
   }
 
-  private @Nullable OrderEvent findEvent(
-      long endOffset, @Nullable Subscription viewer, boolean readsStates) {
+  private @Nullable OrderEvent findEvent(long endOffset, OrderViewer viewer, boolean readsStates) {
     for (int count = 0; count < MAX_SKIPPED_RECORDS && offset < endOffset; count++) {
       eventOffset = offset;
       int length = ring.getLength(offset);
@@ -93,20 +90,17 @@ public final class EventCursor {
     return null;
   }
 
-  private boolean isSelected(@Nullable Subscription viewer, boolean readsStates) {
-    if (viewer == null) {
-      return event.change != OrderChange.NONE;
-    }
+  private boolean isSelected(OrderViewer viewer, boolean readsStates) {
+
     return readsStates
         ? viewer.coversOrder(event.clientHash, event.account)
-        : viewer.receivesChange(event);
+        : event.change != OrderChange.NONE && viewer.receivesChange(event);
   }
 
-  private boolean mayBeSelected(@Nullable Subscription viewer) {
+  private boolean mayBeSelected(OrderViewer viewer) {
     int kind = ring.getKind(offset);
     return kind >= EventRing.EVENT
-        && (viewer == null
-            || (kind & EventRing.HAS_OTHER_REQUESTER) != 0
+        && ((kind & EventRing.HAS_OTHER_REQUESTER) != 0
             || viewer.coversOrder(ring.getClientHash(offset), ring.getAccount(offset)));
   }
 

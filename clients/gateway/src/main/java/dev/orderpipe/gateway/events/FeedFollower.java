@@ -174,7 +174,9 @@ public final class FeedFollower implements AutoCloseable {
       }
       events.lock.lock();
       try {
-        if (!isClosed && resetCount == events.getResetCount() && filterVersion == events.getFilterVersion()) {
+        if (!isClosed
+            && resetCount == events.getResetCount()
+            && filterVersion == events.getFilterVersion()) {
           events.applyMatches(partition, matches);
         } else {
           feed.endStream();

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A client whose orders this gateway follows. Its changes are reported from {@code startSequences}
  * on. The orders up to those are in the book once it is complete. Thread-safe.
  */
-public final class Subscription {
+public final class Subscription implements OrderViewer {
   private static final int MAX_NUMBER_BYTES = 10;
 
   private final String name;
@@ -27,7 +27,7 @@ public final class Subscription {
   volatile long[] startSequences;
 
   /** The end of the events when the subscription began. */
-  final long startOffset;
+  private final long startOffset;
 
   volatile boolean isComplete;
 
@@ -60,6 +60,10 @@ public final class Subscription {
     return clientHash;
   }
 
+  public long getStartOffset() {
+    return startOffset;
+  }
+
   public boolean isDropCopy() {
     return dropCopyAccounts != null;
   }
@@ -85,15 +89,16 @@ public final class Subscription {
   }
 
   /** A client also gets the changes of another's order while it awaits a cancel or a replace. */
+  @Override
   public boolean receivesChange(OrderEvent event) {
-    return event.change != OrderChange.NONE
-        && isAfterStart(event.partition, event.sequence)
+    return isAfterStart(event.partition, event.sequence)
         && (coversOrder(event.clientHash, event.account)
             || event.cancelClientHash == clientHash
             || event.replaceClientHash == clientHash);
   }
 
-  boolean coversOrder(long orderClientHash, long account) {
+  @Override
+  public boolean coversOrder(long orderClientHash, long account) {
     return orderClientHash == clientHash
         || (dropCopyAccounts != null && dropCopyAccounts.contains(account));
   }

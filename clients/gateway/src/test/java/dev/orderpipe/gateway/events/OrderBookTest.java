@@ -29,9 +29,11 @@ class OrderBookTest {
   private final Client client =
       new Client("a", "", new Permissions(AccountSet.parse("*"), Set.of()));
 
+  private Subscription viewer;
+
   @BeforeEach
   void subscribeClient() throws IOException {
-    feed.events.subscribeClient(client);
+    viewer = feed.events.subscribeClient(client);
     feed.passSequence(0);
   }
 
@@ -44,7 +46,7 @@ class OrderBookTest {
     for (int index = 0; index < 3 * ORDERS_TO_WRAP; index++) {
       feed.applyRequest(createOrder(2, "N" + index), Reason.KILL_SWITCH, 1);
     }
-    assertThat(overtaken.nextChange(feed.events.getEndOffset(), null)).isNull();
+    assertThat(overtaken.nextChange(feed.events.getEndOffset(), viewer)).isNull();
     assertThat(overtaken.pollLoss()).isTrue();
 
     feed.restartGateway();
@@ -107,7 +109,7 @@ class OrderBookTest {
   private List<String> readChanges(EventCursor cursor) {
     List<String> changes = new ArrayList<>();
     while (cursor.getOffset() < feed.events.getEndOffset()) {
-      OrderEvent event = cursor.nextChange(feed.events.getEndOffset(), null);
+      OrderEvent event = cursor.nextChange(feed.events.getEndOffset(), viewer);
       if (event != null) {
         changes.add(
             "%s %s %s %s"

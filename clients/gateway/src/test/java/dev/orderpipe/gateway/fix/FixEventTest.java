@@ -153,36 +153,36 @@ class FixEventTest {
   }
 
   @Test
-void aPendingCancelOfAnOrderThatIsNotFollowedEndsByItsStatus() throws IOException {
-connection.sendMessage('F', 2, CANCEL);
-pipeline.answerAt(7, Reason.PENDING, /* wasOrderUnchanged= */ true);
-feed.passSequence(8);
-fixture.runApplication();
-connection.expectMessage("150=6", "11=C", "58=pending");
+  void aPendingCancelOfAnOrderThatIsNotFollowedEndsByItsStatus() throws IOException {
+    connection.sendMessage('F', 2, CANCEL);
+    pipeline.answerAt(7, Reason.PENDING, /* wasOrderUnchanged= */ true);
+    feed.passSequence(8);
+    fixture.runApplication();
+    connection.expectMessage("150=6", "11=C", "58=pending");
 
-fixture.advanceTime(Duration.ofMillis(100));
-pipeline.answerStatusQuery(OrderStatus.PENDING_CANCEL, Reason.OK);
-fixture.advanceTime(Duration.ofSeconds(1));
-pipeline.answerCall(0, Reason.TIMEOUT, false);
-connection.expectNoMessage();
-fixture.advanceTime(Duration.ofSeconds(1));
-pipeline.answerStatusQuery(OrderStatus.CANCELLED, Reason.OK);
-connection.expectMessage("150=I", "39=4", "11=C", "41=A");
-fixture.advanceTime(Duration.ofSeconds(2));
-assertThat(pipeline.calls).isEmpty();
-}
+    fixture.advanceTime(Duration.ofMillis(100));
+    pipeline.answerStatusQuery(OrderStatus.PENDING_CANCEL, Reason.OK);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    pipeline.answerCall(0, Reason.TIMEOUT, false);
+    connection.expectNoMessage();
+    fixture.advanceTime(Duration.ofSeconds(1));
+    pipeline.answerStatusQuery(OrderStatus.CANCELLED, Reason.OK);
+    connection.expectMessage("150=I", "39=4", "11=C", "41=A");
+    fixture.advanceTime(Duration.ofSeconds(2));
+    assertThat(pipeline.calls).isEmpty();
+  }
 
-@Test
-void anAnswerOfALostHistoryHidesNoEventWithItsSequenceNumber() throws IOException {
-connection.sendMessage('D', 2, ORDER);
-pipeline.acceptCall();
-connection.expectMessage("17=0-7" + HISTORY);
-pipeline.historyId = 0xcd;
-accept(createOrder("B"));
-connection.expectMessage("11=B", "17=0-7-00000000000000cd");
-}
+  @Test
+  void anAnswerOfALostHistoryHidesNoEventWithItsSequenceNumber() throws IOException {
+    connection.sendMessage('D', 2, ORDER);
+    pipeline.acceptCall();
+    connection.expectMessage("17=0-7" + HISTORY);
+    pipeline.historyId = 0xcd;
+    accept(createOrder("B"));
+    connection.expectMessage("11=B", "17=0-7-00000000000000cd");
+  }
 
-@Test
+  @Test
   void reportsEachOrderOfABulkRequestAndNoOtherClientsOrder() throws IOException {
     placeOrder();
     accept(createOrder("G").setTimeInForce(TimeInForce.GTC));
@@ -319,6 +319,23 @@ connection.expectMessage("11=B", "17=0-7-00000000000000cd");
     assertThat(pipeline.calls).hasSize(1);
     assertThat(pipeline.calls.element().type()).isEqualTo(RecordType.CANCEL);
     assertThat(pipeline.calls.element().recordText()).contains("DAY");
+  }
+
+  @Test
+  void aKillRightAfterAFirstLogonLosesNothing() throws IOException {
+    feed.acceptRequest(createOrder("A"));
+    String password =
+        fixture.clients.addClient("late", new Permissions(AccountSet.parse("1"), Set.of()));
+    String logon =
+        fixture.formatLogon().replace("desk-a", "late").replace(fixture.password, password);
+    fixture.openConnection().sendFields(logon);
+
+    fixture.restartGateway();
+    connection = fixture.openConnection();
+    connection.sendFields(logon.replace("|141=Y", "").replace("34=1", "34=2"));
+    connection.expectMessage("35=A");
+    fixture.runApplication();
+    connection.expectNoMessage();
   }
 
   @Test

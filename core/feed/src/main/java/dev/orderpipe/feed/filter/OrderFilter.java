@@ -1,9 +1,5 @@
 package dev.orderpipe.feed.filter;
 
-import dev.orderpipe.protocol.Outcome;
-import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RequestReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,7 +20,6 @@ public final class OrderFilter {
   private static final int MAX_WORD_COUNT = 1 << 14;
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
 
-  
   private final long[] words;
 
   /** Every order of these is selected, whatever its client. */
@@ -59,8 +54,8 @@ public final class OrderFilter {
       throw new IOException("the order filter of " + length + " bytes is malformed");
     }
     long[] words = new long[wordCount];
-input.asLongBuffer().get(words);
-input.position(input.position() + wordCount * Long.BYTES);
+    input.asLongBuffer().get(words);
+    input.position(input.position() + wordCount * Long.BYTES);
     List<AccountRanges.Range> ranges = new ArrayList<>();
     for (int index = 0; index < rangeCount; index++) {
       ranges.add(new AccountRanges.Range(input.getLong(), input.getLong()));
@@ -88,7 +83,9 @@ input.position(input.position() + wordCount * Long.BYTES);
   }
 
   /** Adds an account, or a {@link RequestReader#getClientHash client's hash}. */
-  public void addKey(long key) { addHash(hashKey(key)); }
+  public void addKey(long key) {
+    addHash(hashKey(key));
+  }
 
   /** Returns whether a filter that is created for the present keys would be larger. */
   public boolean isUndersized() {
@@ -96,20 +93,27 @@ input.position(input.position() + wordCount * Long.BYTES);
   }
 
   public boolean selectRecord(RecordKeys keys) {
-if (keys.scope != RecordKeys.Scope.NEW_ORDER) { return keys.scope == RecordKeys.Scope.PARTITION || containsHash(keys.accountHash); }
-boolean isSelected = (keys.clientHash != 0 && containsHash(keys.clientHash)) || accounts.contains(keys.account);
-if (isSelected) { addHash(keys.accountHash); }
-return isSelected;
-}
+    if (keys.scope != RecordKeys.Scope.NEW_ORDER) {
+      return keys.scope == RecordKeys.Scope.PARTITION || containsHash(keys.accountHash);
+    }
+    boolean isSelected =
+        (keys.clientHash != 0 && containsHash(keys.clientHash)) || accounts.contains(keys.account);
+    if (isSelected) {
+      addHash(keys.accountHash);
+    }
+    return isSelected;
+  }
 
-private void addHash(long hash) {
-keyCount += containsHash(hash) ? 0 : 1;
-words[getWordIndex(hash)] |= getMask(hash);
-}
+  private void addHash(long hash) {
+    keyCount += containsHash(hash) ? 0 : 1;
+    words[getWordIndex(hash)] |= getMask(hash);
+  }
 
-private boolean containsHash(long hash) { return (~words[getWordIndex(hash)] & getMask(hash)) == 0; }
+  private boolean containsHash(long hash) {
+    return (~words[getWordIndex(hash)] & getMask(hash)) == 0;
+  }
 
-private int getWordIndex(long hash) {
+  private int getWordIndex(long hash) {
     return (int) (hash >>> Integer.SIZE) & (words.length - 1);
   }
 

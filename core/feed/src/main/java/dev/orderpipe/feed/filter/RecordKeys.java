@@ -1,8 +1,8 @@
 package dev.orderpipe.feed.filter;
 
-import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RequestReader;
 
@@ -32,8 +32,12 @@ public final class RecordKeys {
   public boolean tryDecode(BatchReader record, byte reasonCode, long originalSequence) {
     RecordType type = record.getRecordType();
     Reason reason = Reason.fromCode(reasonCode);
-    if (reason == null || originalSequence != 0 || record.isLegacy()
-        || !(type == RecordType.ORDER ? createsOrder(reason) : reason.outcome() == Outcome.ACCEPTED)) {
+    if (reason == null
+        || originalSequence != 0
+        || record.isLegacy()
+        || !(type == RecordType.ORDER
+            ? createsOrder(reason)
+            : reason.outcome() == Outcome.ACCEPTED)) {
       return false;
     }
     if (type == RecordType.ORDER || type.hasOrderId() || type == RecordType.MASS_CANCEL) {
@@ -44,7 +48,9 @@ public final class RecordKeys {
       return true;
     }
     scope = Scope.PARTITION;
-    return type == RecordType.END_OF_DAY || type == RecordType.KILL_SWITCH || type == RecordType.SPLIT_COMMITTED;
+    return type == RecordType.END_OF_DAY
+        || type == RecordType.KILL_SWITCH
+        || type == RecordType.SPLIT_COMMITTED;
   }
 
   /** Excludes the decisions that leave the order's key unused, or that concern another order. */

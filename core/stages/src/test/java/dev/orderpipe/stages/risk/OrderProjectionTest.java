@@ -1,6 +1,5 @@
 package dev.orderpipe.stages.risk;
 
-import dev.orderpipe.feed.filter.RecordKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.client.Request;
@@ -8,13 +7,16 @@ import dev.orderpipe.client.RequestBytes;
 import dev.orderpipe.feed.filter.MatchCursor;
 import dev.orderpipe.feed.filter.MatchWriter;
 import dev.orderpipe.feed.filter.OrderFilter;
+import dev.orderpipe.feed.filter.RecordKeys;
 import dev.orderpipe.gateway.auth.AccountSet;
 import dev.orderpipe.gateway.auth.Client;
+import dev.orderpipe.gateway.auth.ClientOption;
 import dev.orderpipe.gateway.auth.Permissions;
 import dev.orderpipe.gateway.events.EventCursor;
 import dev.orderpipe.gateway.events.OrderChange;
 import dev.orderpipe.gateway.events.OrderEvent;
 import dev.orderpipe.gateway.events.OrderEvents;
+import dev.orderpipe.gateway.events.Subscription;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.system.SystemClock;
 import dev.orderpipe.protocol.Buffer;
@@ -66,6 +68,7 @@ class OrderProjectionTest {
   private final Set<OrderChange> seenChanges = EnumSet.noneOf(OrderChange.class);
   private final OrderEvents events = OrderEvents.createUnconnected(new SystemClock());
   private final EventCursor cursor = events.createCursor();
+  private Subscription dropCopy;
   private Random random;
   private StageChain chain;
   private int endOfDayCount;
@@ -74,10 +77,9 @@ class OrderProjectionTest {
   @ValueSource(longs = {1, 2, 3, 4})
   void everyOrderHasTheStateOfTheRiskStage(long seed) throws IOException {
     random = new Random(seed);
-    for (String client : CLIENTS) {
-      events.subscribeClient(
-          new Client(client, "", new Permissions(AccountSet.parse("*"), Set.of())));
-    }
+    Permissions permissions =
+        new Permissions(AccountSet.parse("*"), Set.of(), Set.of(ClientOption.DROP_COPY));
+    dropCopy = events.subscribeClient(new Client("copy", "", permissions));
     events.applyMatches(0, new MatchCursor().wrapPosition(1, 0));
     try (StageChain stages = new StageChain(StorageSettings.createDefault(0))) {
       chain = stages;
@@ -197,7 +199,8 @@ class OrderProjectionTest {
     BulkMessage matches = new BulkMessage();
     byte reason = StageOutputs.getReplyReason(reply);
     RecordKeys keys = new RecordKeys();
-if (keys.tryDecode(logged, reason, StageOutputs.getOriginalSequence(reply)) && filter.selectRecord(keys)) {
+    if (keys.tryDecode(logged, reason, StageOutputs.getOriginalSequence(reply))
+        && filter.selectRecord(keys)) {
       new MatchWriter().appendMatch(logged, reason, matches);
     }
     new MatchWriter().appendPosition(logged.getSequence() + 1, 0, matches);
@@ -208,7 +211,7 @@ if (keys.tryDecode(logged, reason, StageOutputs.getOriginalSequence(reply)) && f
   /** Compares the open orders, and those that the request has changed. */
   private void compareStates(String description) {
     while (cursor.getOffset() < events.getEndOffset()) {
-      OrderEvent event = cursor.nextChange(events.getEndOffset(), null);
+      OrderEvent event = cursor.nextChange(events.getEndOffset(), dropCopy);
       if (event != null && event.decision == Reason.OK) {
         seenChanges.add(event.change);
         String status =

@@ -1,6 +1,5 @@
 package dev.orderpipe.gateway.fix.order;
 
-import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.gateway.auth.Client;
 import dev.orderpipe.gateway.events.EventCursor;
 import dev.orderpipe.gateway.events.OrderChange;
@@ -12,6 +11,7 @@ import dev.orderpipe.gateway.fix.codec.ReplyRoute;
 import dev.orderpipe.gateway.fix.session.SessionOutput;
 import dev.orderpipe.gateway.fix.store.RequestJournal;
 import dev.orderpipe.gateway.fix.store.SessionStore;
+import dev.orderpipe.protocol.Reason;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
@@ -260,20 +260,24 @@ final class ClientReports {
     FixAnswer answer = exchange.answer;
     long position = ExecIds.packPosition(answer.partition, answer.sequence);
     long key = ExecIds.computeKey(position, answer.historyId, 0);
-boolean isDecision = answer.isDecision() && request.type != RequestType.STATUS_QUERY;
-    if (exchange.mayBeReported && exchange.isPendingReported() && answer.isDuplicate && answer.reason == Reason.PENDING && !exchange.isReportedByEvent()) {
-// An earlier process has reported that the request awaits the venue, or has died before.
-exchange.isPollingVenue = true;
-exchange.mayBeReported = false;
-}
-boolean isReported =
+    boolean isDecision = answer.isDecision() && request.type != RequestType.STATUS_QUERY;
+    if (exchange.mayBeReported
+        && exchange.isPendingReported()
+        && answer.isDuplicate
+        && answer.reason == Reason.PENDING
+        && !exchange.isReportedByEvent()) {
+      // An earlier process has reported that the request awaits the venue, or has died before.
+      exchange.isPollingVenue = true;
+      exchange.mayBeReported = false;
+    }
+    boolean isReported =
         exchange.isReportedByEvent()
             || (isDecision && exchange.mayBeReported && sentReports.containsKey(key));
     if (exchange.isPollingVenue && answer.isPendingAtVenue(request.type)) {
-exchange.isWaiting = true;
-return;
-}
-// A request of a session that the client has reset gets a report only after a pending one.
+      exchange.isWaiting = true;
+      return;
+    }
+    // A request of a session that the client has reset gets a report only after a pending one.
     if (!isReported && (exchange.isPendingReported() || !exchange.getOutput().isClosed())) {
       if (isDecision) {
         sentReports.addReport(output.getStore().getNextNumber(), position, key);
@@ -281,24 +285,33 @@ return;
       router.addFillTotals(request, answer);
       router.answerWriter.sendReport(request, answer, exchange.route, output);
       if (request.type == RequestType.ORDER && answer.isAccepted()) {
-        addOrder(hashOrder(request.account, request.id), exchange.route); }
-if (awaitsVenueWithoutEvents(exchange) && router.venueWaiter.test(exchange)) { return; }
-}
-exchange.release();
+        addOrder(hashOrder(request.account, request.id), exchange.route);
+      }
+      if (awaitsVenueWithoutEvents(exchange) && router.venueWaiter.test(exchange)) {
+        return;
+      }
+    }
+    exchange.release();
   }
 
   /** The events have passed the request without reporting it, so the book lacks its order. */
-private boolean awaitsVenueWithoutEvents(Exchange exchange) {
-FixAnswer answer = exchange.answer;
-return exchange.request.type.changesOrder()
-&& answer.isAccepted() && answer.reason == Reason.PENDING
-&& (!answer.isDuplicate || (exchange.isPendingReported() && answer.isPendingAtVenue(exchange.request.type)))
-&& dependsOnEvents(exchange) && hasHistory() && hasPassed(answer.partition, answer.sequence);
-}
+  private boolean awaitsVenueWithoutEvents(Exchange exchange) {
+    FixAnswer answer = exchange.answer;
+    return exchange.request.type.changesOrder()
+        && answer.isAccepted()
+        && answer.reason == Reason.PENDING
+        && (!answer.isDuplicate
+            || (exchange.isPendingReported() && answer.isPendingAtVenue(exchange.request.type)))
+        && dependsOnEvents(exchange)
+        && hasHistory()
+        && hasPassed(answer.partition, answer.sequence);
+  }
 
-private void reportEvent(OrderEvent event, long nextOffset) {
+  private void reportEvent(OrderEvent event, long nextOffset) {
     long position = ExecIds.packPosition(event.partition, event.sequence);
-    long key = ExecIds.computeKey(position, router.findHistoryId(event), event.isBulk() ? event.orderSequence : 0);
+    long key =
+        ExecIds.computeKey(
+            position, router.findHistoryId(event), event.isBulk() ? event.orderSequence : 0);
     if (!sentReports.containsKey(key) && client.permissions().accounts().contains(event.account)) {
       sendEarlierAnswers(event);
       Exchange cause =
@@ -392,7 +405,10 @@ private void reportEvent(OrderEvent event, long nextOffset) {
   /** The offset is written first, so after a kill the number is at most too low. */
   private void storeProgress() {
     SessionStore store = output.getStore();
-    store.setEventOffset(laggingCursor == null ? router.getOffset() : laggingCursor.getOffset());
+    store.setEventOffset(
+        laggingCursor == null
+            ? Math.max(router.getOffset(), subscription.getStartOffset())
+            : laggingCursor.getOffset());
     store.setFirstUnconfirmedNumber(
         Math.min(sentReports.getFirstNumber(), output.getFirstUnansweredNumber()));
   }

@@ -67,12 +67,14 @@ final class Exchange {
   /** Whether it has a pending report, and no attempt is in progress. */
   boolean isWaiting;
 
-  /** Whether its decision is {@code pending}, and only a status query can tell the venue's answer. */
-boolean isPollingVenue;
+  /**
+   * Whether its decision is {@code pending}, and only a status query can tell the venue's answer.
+   */
+  boolean isPollingVenue;
 
-long nextPollNs;
+  long nextPollNs;
 
-/** Whether a further attempt may only repeat the decision of an order or a replace. */
+  /** Whether a further attempt may only repeat the decision of an order or a replace. */
   boolean isExpired;
 
   private final Pipeline.Listener decisionListener = this::onDecision;
@@ -120,7 +122,7 @@ long nextPollNs;
     reportedSequence = 0;
     pendingSinceMicros = 0;
     isExpired = false;
-isPollingVenue = false;
+    isPollingVenue = false;
 
     answer.reset();
     beginAttempt();
@@ -198,18 +200,18 @@ isPollingVenue = false;
   }
 
   /** Continues as after a repeated decision, which needs no further row in the audit. */
-void pollVenue() {
-statusReason = null;
-isWaiting = false;
-answer.pendingText = null;
-answer.undecidedReason = null;
-answer.order = null;
-answer.isStatusUnknown = false;
-answer.isDuplicate = true;
-continueAfterResults();
-}
+  void pollVenue() {
+    statusReason = null;
+    isWaiting = false;
+    answer.pendingText = null;
+    answer.undecidedReason = null;
+    answer.order = null;
+    answer.isStatusUnknown = false;
+    answer.isDuplicate = true;
+    continueAfterResults();
+  }
 
-void finishUndecided(Reason cause) {
+  void finishUndecided(Reason cause) {
     answer.setUndecided(cause);
     completionListener.accept(this);
   }

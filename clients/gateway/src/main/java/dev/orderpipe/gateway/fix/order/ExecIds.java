@@ -40,6 +40,6 @@ public final class ExecIds {
   }
 
   static long computeKey(long position, long historyId, long orderSequence) {
-return OrderFilter.hashKey(position ^ historyId) + orderSequence;
-}
+    return OrderFilter.hashKey(position ^ historyId) + orderSequence;
+  }
 }

@@ -1,8 +1,8 @@
 package dev.orderpipe.gateway.fix.order;
 
-import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.client.OrderState;
 import dev.orderpipe.client.Result;
+import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Prices;
 import dev.orderpipe.protocol.Quantities;
@@ -197,11 +197,15 @@ final class FixAnswer {
   }
 
   /** Returns whether a status query has found the cancel or the replace still pending. */
-boolean isPendingAtVenue(RequestType type) {
-return order != null && order.status().isOpen() && (type == RequestType.CANCEL ? order.status() == OrderStatus.PENDING_CANCEL : order.packedPendingPrice() != 0);
-}
+  boolean isPendingAtVenue(RequestType type) {
+    return order != null
+        && order.status().isOpen()
+        && (type == RequestType.CANCEL
+            ? order.status() == OrderStatus.PENDING_CANCEL
+            : order.packedPendingPrice() != 0);
+  }
 
-boolean isRejected() {
+  boolean isRejected() {
     return pendingText == null && (error != null || reason.outcome() == Outcome.REJECTED);
   }
 

@@ -61,7 +61,7 @@ public final class OrderApplication implements Application, Agent {
   private static final int MAX_PENDING_BYTES = 16 << 20;
   private static final int MAX_MASS_STATUSES_PER_CLIENT = 16;
   private static final long VENUE_POLL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
-private static final long CANCELLER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long CANCELLER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final Deque<Exchange> idleExchanges = new ArrayDeque<>();
   private final Map<String, ClientReports> clientsByName = new HashMap<>();
@@ -291,8 +291,10 @@ private static final long CANCELLER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(
     if (!isOutage(cause)
         || exchange.request.type == RequestType.STATUS_QUERY
         || exchange.request.type == RequestType.MASS_CANCEL
-        || !tryStorePending(exchange)) { return false; }
-exchange.mayBeReported = false;
+        || !tryStorePending(exchange)) {
+      return false;
+    }
+    exchange.mayBeReported = false;
     router.answerWriter.sendPendingReport(
         exchange.request, exchange.answer, exchange.route, reports.output);
     exchange.finishMessage();
@@ -300,29 +302,38 @@ exchange.mayBeReported = false;
   }
 
   private boolean tryAwaitVenue(Exchange exchange) {
-if (!exchange.isPendingReported() && !tryStorePending(exchange)) { return false; }
-exchange.finishMessage();
-exchange.isPollingVenue = true;
-exchange.isWaiting = true;
-exchange.mayBeReported = false;
-exchange.nextPollNs = 0;
-return true;
-}
+    if (!exchange.isPendingReported() && !tryStorePending(exchange)) {
+      return false;
+    }
+    exchange.finishMessage();
+    exchange.isPollingVenue = true;
+    exchange.isWaiting = true;
+    exchange.mayBeReported = false;
+    exchange.nextPollNs = 0;
+    return true;
+  }
 
-private boolean tryStorePending(Exchange exchange) {
-ClientReports reports = exchange.getOwner();
-if (exchange.getOutput().isClosed() || reports.exchanges.pendingCount >= MAX_PENDING_PER_CLIENT || pendingBytes >= MAX_PENDING_BYTES) { return false; }
-long nowMicros = context.clock.getEpochMicros();
-try {
-addPending(exchange, reports.exchanges.journal.appendRequest(nowMicros, exchange.savedBody.toBuffer()), nowMicros);
-return true;
-} catch (IOException e) {
-router.log.logEvent(reports.client.name(), "cannot store a pending request: " + e);
-return false;
-}
-}
+  private boolean tryStorePending(Exchange exchange) {
+    ClientReports reports = exchange.getOwner();
+    if (exchange.getOutput().isClosed()
+        || reports.exchanges.pendingCount >= MAX_PENDING_PER_CLIENT
+        || pendingBytes >= MAX_PENDING_BYTES) {
+      return false;
+    }
+    long nowMicros = context.clock.getEpochMicros();
+    try {
+      addPending(
+          exchange,
+          reports.exchanges.journal.appendRequest(nowMicros, exchange.savedBody.toBuffer()),
+          nowMicros);
+      return true;
+    } catch (IOException e) {
+      router.log.logEvent(reports.client.name(), "cannot store a pending request: " + e);
+      return false;
+    }
+  }
 
-private void addPending(Exchange exchange, long journalHandle, long sinceMicros) {
+  private void addPending(Exchange exchange, long journalHandle, long sinceMicros) {
     exchange.journalHandle = journalHandle;
     exchange.pendingSinceMicros = sinceMicros;
     exchange.getOwner().exchanges.pendingCount++;
@@ -372,8 +383,8 @@ private void addPending(Exchange exchange, long journalHandle, long sinceMicros)
       if (exchange.isWaiting && exchange.isReportedByEvent()) {
         exchange.release();
       } else if (exchange.isWaiting && exchange.isPollingVenue) {
-pollVenue(exchange);
-} else if (exchange.isWaiting && pipeline.isAvailable(partition)) {
+        pollVenue(exchange);
+      } else if (exchange.isWaiting && pipeline.isAvailable(partition)) {
         retryRequest(exchange);
       } else if (exchange.isWaiting) {
         awaitedPartitions.set(partition);
@@ -382,13 +393,13 @@ pollVenue(exchange);
   }
 
   private void pollVenue(Exchange exchange) {
-if (router.getNowNs() >= exchange.nextPollNs) {
-exchange.nextPollNs = router.getNowNs() + VENUE_POLL_INTERVAL_NS;
-exchange.pollVenue();
-}
-}
+    if (router.getNowNs() >= exchange.nextPollNs) {
+      exchange.nextPollNs = router.getNowNs() + VENUE_POLL_INTERVAL_NS;
+      exchange.pollVenue();
+    }
+  }
 
-/** Reads the message again, so the client's present permissions apply. */
+  /** Reads the message again, so the client's present permissions apply. */
   private void retryRequest(Exchange exchange) {
     InboundMessage message = savedMessageReader.parseBody(exchange.savedBody.toBuffer());
     exchange.beginAttempt();

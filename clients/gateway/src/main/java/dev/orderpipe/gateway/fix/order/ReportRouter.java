@@ -1,12 +1,12 @@
 package dev.orderpipe.gateway.fix.order;
 
-import java.util.function.Predicate;
 import dev.orderpipe.client.OrderState;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.gateway.dispatch.Pipeline;
 import dev.orderpipe.gateway.events.EventCursor;
 import dev.orderpipe.gateway.events.OrderEvent;
 import dev.orderpipe.gateway.events.OrderEvents;
+import dev.orderpipe.gateway.events.OrderViewer;
 import dev.orderpipe.gateway.fix.codec.FieldValue;
 import dev.orderpipe.gateway.monitoring.EventLog;
 import dev.orderpipe.io.Agent;
@@ -20,10 +20,11 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** Passes the gateway's order events to the clients of one session thread, and runs their steps. */
-final class ReportRouter implements Agent {
+final class ReportRouter implements Agent, OrderViewer {
   private static final int MAX_EVENTS_PER_CYCLE = 128;
   private static final long SLICE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -39,9 +40,9 @@ final class ReportRouter implements Agent {
   final FieldValue scratchText = new FieldValue();
 
   /** Keeps a reported request until the venue has answered it, or returns false. */
-final Predicate<Exchange> venueWaiter;
+  final Predicate<Exchange> venueWaiter;
 
-private final List<ClientReports> clients = new ArrayList<>();
+  private final List<ClientReports> clients = new ArrayList<>();
   private final Long2ObjectHashMap<ClientReports> clientsByHash = new Long2ObjectHashMap<>();
   private final List<ClientReports> dropCopies = new ArrayList<>();
   private final Deque<ClientReports> holdingClients = new ArrayDeque<>();
@@ -67,8 +68,11 @@ private final List<ClientReports> clients = new ArrayList<>();
   private int sliceIndex;
 
   /** {@code timerListener} gets each client ten times a second. */
-  ReportRouter(OrderApplication.Context context, Consumer<ClientReports> timerListener, Predicate<Exchange> venueWaiter) {
-this.venueWaiter = venueWaiter;
+  ReportRouter(
+      OrderApplication.Context context,
+      Consumer<ClientReports> timerListener,
+      Predicate<Exchange> venueWaiter) {
+    this.venueWaiter = venueWaiter;
     this.timerListener = timerListener;
     events = context.events();
     pipeline = context.pipeline();
@@ -85,9 +89,11 @@ this.venueWaiter = venueWaiter;
         });
   }
 
-  long findHistoryId(OrderEvent event) { return pipeline.findHistoryId(event.partition, event.sequence); }
+  long findHistoryId(OrderEvent event) {
+    return pipeline.findHistoryId(event.partition, event.sequence);
+  }
 
-long getNowNs() {
+  long getNowNs() {
     return clock.getMonotonicNs();
   }
 
@@ -156,6 +162,17 @@ long getNowNs() {
   }
 
   @Override
+  public boolean coversOrder(long orderClientHash, long account) {
+    return !dropCopies.isEmpty() || clientsByHash.containsKey(orderClientHash);
+  }
+
+  /** Each client's subscription decides. */
+  @Override
+  public boolean receivesChange(OrderEvent event) {
+    return true;
+  }
+
+  @Override
   public int doWork(long nowNs) {
     int workCount = 0;
     if (isInRound || hasNews) {
@@ -195,7 +212,7 @@ long getNowNs() {
       startRound();
     }
     for (int count = 0; count < MAX_EVENTS_PER_CYCLE && getOffset() < endOffset; count++) {
-      OrderEvent event = cursor.nextChange(endOffset, null);
+      OrderEvent event = cursor.nextChange(endOffset, this);
       if (event != null) {
         offerEvent(event);
       } else if (cursor.pollLoss()) {

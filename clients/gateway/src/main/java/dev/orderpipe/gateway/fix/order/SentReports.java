@@ -74,7 +74,7 @@ final class SentReports {
             ExecIds.packPosition(
                 Integer.parseInt(execId.group(1)), Long.parseLong(execId.group(2)));
         long orderSequence = execId.group(4) == null ? 0 : Long.parseLong(execId.group(4));
-long historyId = Long.parseUnsignedLong(execId.group(3), 16);
+        long historyId = Long.parseUnsignedLong(execId.group(3), 16);
         addReport(number, position, ExecIds.computeKey(position, historyId, orderSequence));
       }
     }

@@ -105,9 +105,13 @@ public final class StoreDirectory implements StoreProvider, Closeable {
   }
 
   /** The file keeps the size that it was created with. Another cluster's events are discarded. */
-public synchronized EventRing openEventRing(long clusterId, long epochMicros) throws IOException {
+  public synchronized EventRing openEventRing(long clusterId, long epochMicros) throws IOException {
     lockDirectory();
-    return openRing(directory.resolve(EVENT_FILE), eventBytes, Long.hashCode(clusterId) + crashCount, epochMicros);
+    return openRing(
+        directory.resolve(EVENT_FILE),
+        eventBytes,
+        Long.hashCode(clusterId) + crashCount,
+        epochMicros);
   }
 
   /** Replaces the previous scratch ring by an empty one, {@code divisor} times smaller. */
@@ -119,7 +123,8 @@ public synchronized EventRing openEventRing(long clusterId, long epochMicros) th
     return openRing(file, (int) (Files.size(directory.resolve(EVENT_FILE)) / divisor), 0, 0);
   }
 
-  private EventRing openRing(Path file, int byteCount, int generation, long epochMicros) throws IOException {
+  private EventRing openRing(Path file, int byteCount, int generation, long epochMicros)
+      throws IOException {
     try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
       long size =
           channel.size() > EventRing.MIN_BYTES
@@ -130,7 +135,9 @@ public synchronized EventRing openEventRing(long clusterId, long epochMicros) th
       }
       return new EventRing(
           channel.map(FileChannel.MapMode.READ_WRITE, 0, size),
-          (offset, count) -> tryAllocate(file, offset, count, /* minFreeBytes= */ 0), generation, epochMicros);
+          (offset, count) -> tryAllocate(file, offset, count, /* minFreeBytes= */ 0),
+          generation,
+          epochMicros);
     }
   }
 

@@ -3,8 +3,10 @@ package dev.orderpipe.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.multicast.LinkSettings;
 import dev.orderpipe.node.NodeSettings;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.cluster.ClusterSpec;
 import dev.orderpipe.simulator.cluster.SimulatedCluster;
@@ -16,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,7 +38,7 @@ class SplitSimulationTest {
   void aChildThatRewoundBeforeItsForkAnswersAfterALossOfPower() throws IOException {
     new SeedRun(1)
         .execute(
-            new DirectedScenario(ClusterSpec.createDefault()) {
+            new DirectedScenario(SplitSimulationTest::createSmallRingSettings) {
               @Override
               void runSteps(SimulatedCluster cluster, SplitSites sites) throws IOException {
                 Simulation simulation = cluster.getSimulation();
@@ -50,8 +53,16 @@ class SplitSimulationTest {
                 }
                 sites.runFor(Duration.ofMillis(200));
                 List<Target> child = sites.listTargets(0, 1);
-                restartNodes(
-                    child.stream().filter(target -> target.id().role() == Role.ORDER).toList());
+                child.getLast().process().get().crash(); // The commit waits for all 12 nodes.
+                // The loss of power also causes a rewind, so the earlier epoch must be higher than
+                // that one.
+                for (int count = 0; count < 3; count++) {
+                  restartNodes(
+                      child.stream().filter(target -> target.id().role() == Role.RISK).toList());
+                  sites.runFor(Duration.ofSeconds(1));
+                }
+                assertThat(cluster.getConfig().getPartitionCount()).isOne();
+                child.getLast().start().run();
                 assertThat(command.trySplit()).isTrue();
                 sites.runFor(Duration.ofMillis(200));
                 restartNodes(child);
@@ -63,18 +74,9 @@ class SplitSimulationTest {
 
   @Test
   void aLearnerKeepsUpWithFrequentCheckpoints() throws IOException {
-    ClusterSpec spec = ClusterSpec.createDefault();
-    NodeSettings defaults = spec.settingsByPartition().getFirst();
-    NodeSettings frequent =
-        new NodeSettings(
-            defaults.log(),
-            defaults.sequencer().withCheckpointInterval(Duration.ofMillis(50)),
-            defaults.replica(),
-            defaults.storage(),
-            defaults.profile());
     new SeedRun(1)
         .execute(
-            new DirectedScenario(new ClusterSpec(spec.config(), List.of(frequent))) {
+            new DirectedScenario(SplitSimulationTest::createFrequentCheckpointSettings) {
               @Override
               void runSteps(SimulatedCluster cluster, SplitSites sites) throws IOException {
                 sites.startStandby();
@@ -85,6 +87,27 @@ class SplitSimulationTest {
             });
   }
 
+  /** A restarted stage then finds its input overwritten, which causes a rewind. */
+  private static NodeSettings createSmallRingSettings(NodeSettings defaults) {
+    LinkSettings link =
+        defaults.replica().link().withCapacity(64 << 10, 32 << 10, /* maxBatches= */ 64);
+    return new NodeSettings(
+        defaults.log(),
+        defaults.sequencer(),
+        defaults.replica().withMemory(link, defaults.replica().tableCapacity()),
+        defaults.storage(),
+        defaults.profile());
+  }
+
+  private static NodeSettings createFrequentCheckpointSettings(NodeSettings defaults) {
+    return new NodeSettings(
+        defaults.log(),
+        defaults.sequencer().withCheckpointInterval(Duration.ofMillis(50)),
+        defaults.replica(),
+        defaults.storage(),
+        defaults.profile());
+  }
+
   private static void restartNodes(List<Target> targets) {
     targets.forEach(target -> target.powerLoss().run());
     targets.forEach(target -> target.start().run());
@@ -92,16 +115,23 @@ class SplitSimulationTest {
 
   /** The run's final checks fail unless every partition decides after the steps. */
   private abstract static class DirectedScenario implements Scenario {
-    private final ClusterSpec spec;
+    private final UnaryOperator<NodeSettings> changeSettings;
 
-    DirectedScenario(ClusterSpec spec) {
-      this.spec = spec;
+    DirectedScenario(UnaryOperator<NodeSettings> changeSettings) {
+      this.changeSettings = changeSettings;
+    }
+
+    private NodeSettings createSettings(ClusterConfig config, int partition) {
+      return changeSettings.apply(
+          ClusterSpec.createDefault(config).settingsByPartition().get(partition));
     }
 
     abstract void runSteps(SimulatedCluster cluster, SplitSites sites) throws IOException;
 
     @Override
     public SimulatedCluster createCluster(Simulation simulation) throws IOException {
+      ClusterConfig config = ClusterSpec.createDefault().config();
+      ClusterSpec spec = new ClusterSpec(config, List.of(createSettings(config, 0)));
       SimulatedCluster cluster =
           new SimulatedCluster(
               simulation,
@@ -115,13 +145,7 @@ class SplitSimulationTest {
     @Override
     public void injectFaults(SimulatedCluster cluster) {
       try {
-        runSteps(
-            cluster,
-            new SplitSites(
-                cluster,
-                (config, partition) ->
-                    ClusterSpec.createDefault(config).settingsByPartition().get(partition),
-                /* hasFaults= */ false));
+        runSteps(cluster, new SplitSites(cluster, this::createSettings, /* hasFaults= */ false));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -22,11 +22,11 @@ final class OverloadDetector {
   private static final double MIN_SURGE_RATIO = 1.5;
   private static final double MIN_FULL_SPEED_RATIO = 0.75;
 
+  /** A full window is answered in one burst per round trip, which can span several samples. */
+  private static final double DECIDED_SAMPLE_WEIGHT = 0.25;
+
   /** Per period, so that one bulk load does not hide all later surges. */
   private static final double LOAD_PEAK_DECAY = 0.75;
-
-  /** A flooding session then gets its whole window again, in case the capacity has risen. */
-  private static final int FLOOD_SAMPLE_COUNT = 30 * SAMPLES_PER_MAX_DELAY;
 
   /** Until the partition has decided this many, it or this process may be slow while compiling. */
   static final long WARM_UP_REQUEST_COUNT = 1_000_000;
@@ -38,6 +38,7 @@ final class OverloadDetector {
   private final RateMeter transmitted = new RateMeter(/* peakDecay= */ 1);
   private final RateMeter decided = new RateMeter(/* peakDecay= */ 1);
 
+  private double meanDecidedRate;
   private long lastSequence;
   private long sampleStartNs;
   private long periodStartNs;
@@ -51,10 +52,6 @@ final class OverloadDetector {
   private int slowSampleCount;
   private int samplesSinceRefusal;
   private boolean overloaded;
-
-  // The samples in succession whose load far exceeded servedRate: the highest rate during them.
-  private int excessSampleCount;
-  private double servedRate;
 
   OverloadDetector(Duration maxQueueDelay) {
     maxDelayNs = maxQueueDelay.toNanos();
@@ -99,11 +96,6 @@ final class OverloadDetector {
     return overloaded;
   }
 
-  /** Returns whether the load far exceeds the rate that the session got with its whole window. */
-  boolean isFlooding() {
-    return overloaded && excessSampleCount >= TREND_SAMPLE_COUNT;
-  }
-
   /** Returns whether the session is overloaded although the partition is as fast as ever. */
   boolean isSaturated() {
     return overloaded && slowSampleCount < TREND_SAMPLE_COUNT && isWarm();
@@ -115,16 +107,14 @@ final class OverloadDetector {
     offered.finishSample(durationNs);
     transmitted.finishSample(durationNs);
     decided.finishSample(durationNs);
-    boolean isSlow = decided.getRate() < MIN_FULL_SPEED_RATIO * decided.getPeakRate();
+    meanDecidedRate += DECIDED_SAMPLE_WEIGHT * (decided.getRate() - meanDecidedRate);
+    boolean isSlow = Math.max(decided.getRate(), meanDecidedRate) < MIN_FULL_SPEED_RATIO * decided.getPeakRate();
     slowSampleCount = isSlow ? slowSampleCount + 1 : 0;
     boolean isGrowing = offered.getRate() > MIN_GROWTH_RATIO * transmitted.getRate();
     growingSampleCount = isGrowing ? growingSampleCount + 1 : 0;
     boolean isLoadHigh = offered.getRate() > MIN_SURGE_RATIO * offered.getPeakRate();
     boolean isSurge = isLoadHigh && isGrowing && !isSlow && isWarm();
     surgeSampleCount = Math.clamp(surgeSampleCount + (isSurge ? 1 : -1), 0, SURGE_SAMPLE_COUNT);
-    servedRate = Math.max(excessSampleCount == 0 ? 0 : servedRate, transmitted.getRate());
-    boolean isExcess = offered.getRate() > MIN_SURGE_RATIO * servedRate;
-    excessSampleCount = isExcess ? (excessSampleCount + 1) % FLOOD_SAMPLE_COUNT : 0;
     // A fast moment of the partition does not end an overload whose load persists.
     int endSampleCount = isLoadHigh ? SAMPLES_PER_MAX_DELAY : TREND_SAMPLE_COUNT;
     if (overloaded && ++samplesSinceRefusal > endSampleCount) {

@@ -209,7 +209,7 @@ final class PartitionClient {
       replies.onReplies(session, node, buffer, offset, length, nowNs);
       repairs.recordReplyMessage();
       overload.recordSequence(replies.getConfirmedSequence());
-      window.getController().setLoad(classifyLoad());
+      window.getController().setUrgentBacklog(countUrgentBacklog());
     } else if (node.role() == Role.SEQUENCER
         && type == MessageType.SESSION_STATUS
         && length >= SessionStatusDecoder.BLOCK_LENGTH) {
@@ -455,12 +455,9 @@ final class PartitionClient {
     return true;
   }
 
-  private WindowController.Load classifyLoad() {
-    // In an overload, only urgent requests can make the backlog that long.
-    if (overload.isOverloaded() && isBacklogged()) {
-      return WindowController.Load.URGENT_BACKLOG;
-    }
-    return overload.isFlooding() ? WindowController.Load.FLOOD : WindowController.Load.NORMAL;
+  /** In an overload, only urgent requests make the backlog longer than the least window. */
+  private int countUrgentBacklog() {
+    return overload.isOverloaded() ? Math.max(0, backlog.size() - WindowController.MIN_ALLOWANCE) : 0;
   }
 
   private boolean isAwaitingAnswer() {

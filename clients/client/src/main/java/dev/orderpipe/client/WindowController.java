@@ -9,28 +9,24 @@ import dev.orderpipe.protocol.Limits;
  * journal/admission.md.
  */
 final class WindowController {
-  /** Decides the session's part of {@link #SHARED_ALLOWANCE}. */
-  enum Load {
-    NORMAL,
-    /** It gives up throughput for the sake of the others' delay. */
-    FLOOD,
-    /** It has queued cancels that it cannot refuse, and that equal rates would delay for long. */
-    URGENT_BACKLOG
-  }
-
   /** Also the least limit. It must amortize the fixed cost of a round on the slowest machine. */
   static final int MIN_ALLOWANCE = 512;
 
+  /** Adds the session's requests of this time to its allowance, because the fixed part shrinks with speed. */
+  static final long ALLOWANCE_NS = 1_000_000;
+
   /**
-   * Divided among the sessions by their rates. The stages work in parallel only on several large
-   * batches, so a single session needs this many to use the capacity.
+   * The stages work in parallel only on several large batches, so a session that is nearly alone
+   * needs this many more to use the capacity.
    */
-  static final int SHARED_ALLOWANCE = 8192;
+  static final int SOLE_SESSION_ALLOWANCE = 8192;
 
-  /** A flooding session with a larger share has too few others to protect. */
-  private static final double MAX_RESTRICTED_SHARE = 0.9;
+  /** Exceeds the share that this allowance leaves a session beside a second busy one. */
+  private static final double MIN_SOLE_SESSION_SHARE = 0.97;
 
-  private static final int URGENT_WEIGHT = 2;
+  // Equal rates would leave the busiest session's queued cancels waiting for a second.
+  private static final int URGENT_BACKLOG_DIVISOR = 2;
+  private static final int MAX_URGENT_ALLOWANCE = 4096;
 
   /** Bounds the effect of an idle period on the share. */
   private static final int MAX_DECIDED_PER_CONFIRMED = 64;
@@ -40,7 +36,7 @@ final class WindowController {
 
   private long minRoundTripNs = Long.MAX_VALUE;
   private long commitDelayNs;
-  private Load load = Load.NORMAL;
+  private int urgentAllowance;
   private long limit = MIN_ALLOWANCE;
 
   // Decaying sums: this session's requests, and those of all sessions.
@@ -52,8 +48,9 @@ final class WindowController {
     commitDelayNs = delayNs;
   }
 
-  void setLoad(Load load) {
-    this.load = load;
+  /** Takes the length of an overloaded session's backlog, which only urgent requests make long. */
+  void setUrgentBacklog(int requestCount) {
+    urgentAllowance = Math.min(requestCount / URGENT_BACKLOG_DIVISOR, MAX_URGENT_ALLOWANCE);
   }
 
   /**
@@ -71,7 +68,7 @@ final class WindowController {
     minRoundTripNs = Math.min(minRoundTripNs, roundTripNs);
     // The minimum covers the distances, and the commit delay the present state of disks and cores.
     long baseDelayNs = Math.min(minRoundTripNs + commitDelayNs, 2 * roundTripNs);
-    long sample = getAllowance() + unansweredCount * baseDelayNs / Math.max(1, roundTripNs);
+    long sample = getAllowance() + unansweredCount * (baseDelayNs + ALLOWANCE_NS) / Math.max(1, roundTripNs);
     limit += (Math.min(sample, Limits.SESSION_WINDOW) - limit) / SMOOTHING_DIVISOR;
   }
 
@@ -80,13 +77,7 @@ final class WindowController {
   }
 
   private long getAllowance() {
-    double share = confirmedSum / Math.max(1, decidedSum);
-    double part =
-        switch (load) {
-          case NORMAL -> share;
-          case FLOOD -> share < MAX_RESTRICTED_SHARE ? 0 : share;
-          case URGENT_BACKLOG -> Math.min(1, URGENT_WEIGHT * share);
-        };
-    return MIN_ALLOWANCE + (long) (part * SHARED_ALLOWANCE);
+    boolean isSole = confirmedSum >= MIN_SOLE_SESSION_SHARE * decidedSum;
+    return MIN_ALLOWANCE + (isSole ? SOLE_SESSION_ALLOWANCE : urgentAllowance);
   }
 }

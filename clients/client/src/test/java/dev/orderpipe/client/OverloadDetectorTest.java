@@ -77,13 +77,15 @@ class OverloadDetectorTest {
   }
 
   @Test
-  void floodingEndsWithALoadThatTheWholeWindowCanServe() {
+  void surgeIsDetectedAlthoughTheRepliesArriveInBursts() {
     warmUp();
-    findOverloadStart(200, 3 * CAPACITY, CAPACITY);
-    findOverloadStart(1000, 3 * CAPACITY, CAPACITY / 3);
-    assertThat(detector.isFlooding()).isTrue();
-    findOverloadStart(50, CAPACITY, CAPACITY / 3);
-    assertThat(detector.isFlooding()).isFalse();
+
+    for (int roundTrip = 0; roundTrip < 10; roundTrip++) {
+      findOverloadStart(1, 3 * CAPACITY, 30 * CAPACITY);
+      findOverloadStart(29, 3 * CAPACITY, 0);
+    }
+
+    assertThat(detector.isOverloaded()).isTrue();
   }
 
   @Test
@@ -91,6 +93,13 @@ class OverloadDetectorTest {
     assertThat(findOverloadStart(700, 1, CAPACITY)).isEqualTo(NEVER);
     assertThat(findOverloadStart(1000, CAPACITY, CAPACITY)).isEqualTo(NEVER);
     assertThat(findOverloadStart(250, CAPACITY, CAPACITY / 2)).isEqualTo(NEVER);
+  }
+
+  @Test
+  void riseOfTheLoadWithinTheCapacityIsNoSurge() {
+    warmUp();
+
+    assertThat(findOverloadStart(2000, 20 * PEAK, 20 * PEAK)).isEqualTo(NEVER);
   }
 
   @Test

@@ -1,7 +1,8 @@
 package dev.orderpipe.client;
 
+import static dev.orderpipe.client.WindowController.ALLOWANCE_NS;
 import static dev.orderpipe.client.WindowController.MIN_ALLOWANCE;
-import static dev.orderpipe.client.WindowController.SHARED_ALLOWANCE;
+import static dev.orderpipe.client.WindowController.SOLE_SESSION_ALLOWANCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -20,28 +21,25 @@ class WindowControllerTest {
   @ValueSource(longs = {400_000, 3_000_000, 6_000_000})
   void aSoleSessionFillsThePipelineAndQueuesAllAllowances(long baseDelayNs) {
     WindowController controller = new WindowController();
-    controller.setLoad(WindowController.Load.FLOOD);
     runRounds(baseDelayNs, controller);
-    assertThat(controller.getLimit() - baseDelayNs / SERVICE_NS)
-        .isCloseTo(MIN_ALLOWANCE + SHARED_ALLOWANCE, withinPercentage(5));
+    assertThat(controller.getLimit() - (baseDelayNs + ALLOWANCE_NS) / SERVICE_NS)
+        .isCloseTo(MIN_ALLOWANCE + SOLE_SESSION_ALLOWANCE, withinPercentage(5));
   }
 
   @Test
-  void aFloodingSessionQueuesOnlyTheLeastAllowanceBeforeOthers() {
+  void aSessionBesideAnotherQueuesOnlyTheLeastAllowance() {
     WindowController first = new WindowController();
     WindowController second = new WindowController();
-    first.setLoad(WindowController.Load.FLOOD);
-    second.setLoad(WindowController.Load.FLOOD);
     second.recordReply(1, 400_000);
     runRounds(400_000, first, second);
-    assertThat(first.getLimit()).isCloseTo(MIN_ALLOWANCE + 200, withinPercentage(5));
+    assertThat(first.getLimit()).isCloseTo(MIN_ALLOWANCE + (400 + 1000) / 2, withinPercentage(5));
   }
 
   @Test
   void aSessionWithAnUrgentBacklogGetsALargerShare() {
     WindowController urgent = new WindowController();
     WindowController other = new WindowController();
-    urgent.setLoad(WindowController.Load.URGENT_BACKLOG);
+    urgent.setUrgentBacklog(4000);
     other.recordReply(1, 400_000);
 
     runRounds(400_000, urgent, other);

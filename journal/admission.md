@@ -51,6 +51,42 @@ A load that creeps beyond the capacity is still refused only after `maxQueueDela
 of under 15 ms. The busiest took 0.9 s to send the cancels that it had queued in the first 100 ms. One thread cannot generate a flood, because it sends less the more it is served,
 so that gateway probably kept its whole window. Without the shared allowance, the others' p99 was 6.8 ms with 1,024, and 7.6 ms with 512 on a contended host.
 
+## Windows in time, and a detection that survives stalls
+
+A trace of every session's backlog, window and round trip, 50 times per second, showed that the steady overload was not the problem: 25 to 55 ms in all. The p99 came from its start.
+The runs used `run-overload 3 3`, whose 7 cores can generate three times its capacity of about 1,100,000/s, with the data on tmpfs and other work on the host's other 16 cores.
+
+| Cause | Change |
+|---|---|
+| `bench` allocated 8 MB at its first refusal, which stalled all senders for 30 ms | It allocates at the start |
+| One slow sample restarted the count of five | Samples take 10 ms, and one without a surge only subtracts one from the seven that are needed |
+| After 100 ms without a refusal the overload ended, and its next start queued 100 ms again | It lasts for 1 s while the load stays high |
+| A full window is answered in one burst per round trip, so most samples looked like a slow partition. Some sessions refused only after 0.8 s | A sample is slow only if the mean of about four is too |
+| The busiest session had 10,000 queued cancels, and a twentieth of the capacity | Half of an overloaded session's excess backlog adds to its allowance |
+| All windows together held 25 to 30 ms | A session beside others queues 512 requests and 1 ms of its own rate. The shared allowance and the detection of floods are deleted |
+
+| Build | Offered for | p99 of decided requests, ms | Decided per second, thousands |
+|---|---|---|---|
+| Before | 5 s | 120, 92 | 1,212, 1,408; a quieter host |
+| The first three changes | 10 s | 1,028, 119, 174, 346, 134, 314 | 955, 1,109, 1,067, and about 1,000, 1,050, 1,050 |
+| | 6 s | 337, 296 | About 980, 1,010 |
+| All | 10 s | 87, 66, 67 | About 980, 1,100, 1,070 |
+
+**The first three changes alone made it worse:** shorter samples were more often without a reply. Old and new were not timed in turn here.
+
+| A session's allowance beside others | The others' p50 and p99, ms | The flooding session, thousands per second |
+|---|---|---|
+| 512 and its share of 8,192 | 6.3, 14.2 | 756 |
+| 2,048 | 4.4, 7.7 | 722 |
+| 1,024 | 3.1, 6.1 | 665 |
+| **512 and 1 ms** | 3.5, 6.7 | 718 |
+
+Each row is one run. So the earlier price of half the throughput does not apply beside other sessions, whose batches keep the stages busy. A session with over 97% of the traffic keeps its 8,192.
+At 90%, a session that had been alone kept 94% beside a second busy one for good.
+
+**What stands in the way.** A burst of 50 ms must not be refused, so the first 70 ms of a surge are queued, and their cancels are decided after 60 to 190 ms. The leader's credit of 2,048, which it
+renews by halves, bounds how fast the busiest session sends them. Beside a flood the partition runs at its capacity, where its p99 is above 5 ms whoever sends the load.
+
 ## Clients of one gateway
 
 A gateway's requests keep their order, so a flooding FIX session kept up to 16,384 requests in front of the others. A queue per client would have to copy

@@ -111,3 +111,41 @@ recurred, so overload does not explain it. No violation was traced. No fault del
 - **A cold start with 40,000,000 orders** took 12.2 s on an EPYC VM. The risk replica was loaded after 9.6 s, and took 10 CPU seconds, of which about 4.5 were page faults. ZGC's heap is
   shared memory, which gets no huge pages by default. With an anonymous heap and huge pages, a load of 10,000,000 rows took 0.4 s in the kernel instead of 1.4.
   Below about 7 s, the rows would have to be mapped instead of decoded.
+
+## A second timeline, and what a rejoin costs the healthy machines
+
+With a small state and the data on tmpfs, a killed machine was active after 8.4 and 8.6 s. So the state adds only about 3 s. A profile of that restart's first 8 s, in CPU seconds:
+
+| Work | Sequencer | Order | Risk | Reply | All |
+|---|--:|--:|--:|--:|--:|
+| Start of the node, without the JVM's | 1.0 | 0.6 | 0.6 | 0.6 | 2.8 |
+| Compilers | 3.1 | 3.1 | 2.3 | 2.1 | 10.6 |
+| Polling thread, of which a fifth is interpreted | 2.3 | 3.0 | 2.5 | 2.4 | 10.2 |
+| Audit record, index files and filter, load, the stage's warm-up | 1.3 | 2.0 | 0.4 | 0.3 | 4.0 |
+
+The profile of each thread is flat. The stream costs a member 2.0 to 2.2 of the 4 cores, and about 17 CPU seconds do not depend on the duration. So a restart takes 1.5 s + 13 / (4 - 2.1) s, about 8 s, in any order of the work.
+Each cell below is one restart, in seconds until the sequencer and the order replica were active; "over 9" is the end of the observation.
+
+| Variant | Sequencer | Order |
+|---|---|---|
+| Unchanged | 6.9, 6.0 | 7.4, 8.5 |
+| C2 at nice 10, except in the order replica | 6.5, 7.2 | 8.4, over 9 |
+| That, and the order replica's threads at nice -8 | 8.8, over 9 | 6.2, 6.0 |
+| 5 ms of sleep after each idle cycle | 6.1, 5.8 | 8.8, over 9 |
+| Both | 7.5, 9.0 | 6.0, 6.9 |
+| Four times C2's thresholds | 7.1, 7.1 | Over 9, twice |
+| One C2 thread | 6.4 | 8.3 |
+| C1 only | 4.8 | 9.1 |
+
+Priorities only choose which node is last. **5 s on 4 cores needs compiled code from a cache,** which JDK 25 lacks, or a process that survives.
+
+The healthy machines were slowed by the emulation, not by the protocol:
+
+| Cause | Evidence |
+|---|---|
+| `run-restart` started Python and other commands on their cores | Polling threads of both waited 6 to 7 ms for a core in the second of `up`, before any node had started, and that second's p99 was 10 to 13 ms. The script now moves to the restarted machine |
+| All three share a disk | On tmpfs, the seconds of a copy to empty disks had a p99 of 2.9 to 5.0 ms for the first 8 s, against 9 to 43 ms on the disk |
+| Other work on the host | In 14 restarts in a row on tmpfs, periods of 5 to 29 ms came and went regardless of the restarts. Two whole restarts stayed within 2.3 to 3.5 ms |
+
+What remains is that an answer needs both machines, so a stall of either is no longer hidden. That begins with the outage, not with the rejoin.
+A transfer reached only 210 of its 268 MB/s, because a chunk that started late lost its time. It now keeps up to 10 ms of credit.

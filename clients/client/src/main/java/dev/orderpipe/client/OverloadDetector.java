@@ -108,7 +108,8 @@ final class OverloadDetector {
     transmitted.finishSample(durationNs);
     decided.finishSample(durationNs);
     meanDecidedRate += DECIDED_SAMPLE_WEIGHT * (decided.getRate() - meanDecidedRate);
-    boolean isSlow = Math.max(decided.getRate(), meanDecidedRate) < MIN_FULL_SPEED_RATIO * decided.getPeakRate();
+    boolean isSlow =
+        Math.max(decided.getRate(), meanDecidedRate) < MIN_FULL_SPEED_RATIO * decided.getPeakRate();
     slowSampleCount = isSlow ? slowSampleCount + 1 : 0;
     boolean isGrowing = offered.getRate() > MIN_GROWTH_RATIO * transmitted.getRate();
     growingSampleCount = isGrowing ? growingSampleCount + 1 : 0;

@@ -457,7 +457,9 @@ final class PartitionClient {
 
   /** In an overload, only urgent requests make the backlog longer than the least window. */
   private int countUrgentBacklog() {
-    return overload.isOverloaded() ? Math.max(0, backlog.size() - WindowController.MIN_ALLOWANCE) : 0;
+    return overload.isOverloaded()
+        ? Math.max(0, backlog.size() - WindowController.MIN_ALLOWANCE)
+        : 0;
   }
 
   private boolean isAwaitingAnswer() {

@@ -12,7 +12,10 @@ final class WindowController {
   /** Also the least limit. It must amortize the fixed cost of a round on the slowest machine. */
   static final int MIN_ALLOWANCE = 512;
 
-  /** Adds the session's requests of this time to its allowance, because the fixed part shrinks with speed. */
+  /**
+   * Adds the session's requests of this time to its allowance, because the fixed part shrinks with
+   * speed.
+   */
   static final long ALLOWANCE_NS = 1_000_000;
 
   /**
@@ -68,7 +71,8 @@ final class WindowController {
     minRoundTripNs = Math.min(minRoundTripNs, roundTripNs);
     // The minimum covers the distances, and the commit delay the present state of disks and cores.
     long baseDelayNs = Math.min(minRoundTripNs + commitDelayNs, 2 * roundTripNs);
-    long sample = getAllowance() + unansweredCount * (baseDelayNs + ALLOWANCE_NS) / Math.max(1, roundTripNs);
+    long sample =
+        getAllowance() + unansweredCount * (baseDelayNs + ALLOWANCE_NS) / Math.max(1, roundTripNs);
     limit += (Math.min(sample, Limits.SESSION_WINDOW) - limit) / SMOOTHING_DIVISOR;
   }
 

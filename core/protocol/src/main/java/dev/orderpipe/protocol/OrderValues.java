@@ -19,6 +19,13 @@ public final class OrderValues {
         : multiplyFractions(quantity, price, multiplier, true);
   }
 
+  /** Like the other overload, with the multiplier 1. */
+  public static long multiplyUp(long quantity, long price) {
+    return (quantity | price) >>> (Integer.SIZE - 1) == 0
+        ? quantity * price
+        : multiplyUp(quantity, price, 1);
+  }
+
   /** Rounds down, as for what an account receives. */
   public static long multiplyDown(long quantity, long price, long multiplier) {
     return (quantity | price) >= 0

@@ -160,6 +160,7 @@ final class BrokeragePrefetcher {
       PlannedRequest order = requests[newOrderIndexes[i]];
       order.positionRow = table.findCandidateRow(order.positionHash);
       queue.addRow(table, order.positionRow);
+      addAccountGroup(order);
     }
   }
 
@@ -222,6 +223,7 @@ final class BrokeragePrefetcher {
       PlannedRequest request = requests[changingIndexes[i]];
       order.moveTo(request.orderRow);
       queue.addRow(positions, order.getPositionRow());
+      addAccountGroup(request);
       selection[historyCount] = changingIndexes[i];
       historyCount +=
           isEqual(request.type, FILL_CODE)
@@ -231,6 +233,12 @@ final class BrokeragePrefetcher {
     }
     state.fills.addOldestGroups(loads, historyCount);
     return historyCount;
+  }
+
+  private void addAccountGroup(PlannedRequest request) {
+    Accounts account = state.accounts;
+    account.moveTo(request.accountRow);
+    loads.addRow(tables.groups(), account.getGroupRow());
   }
 
   private void addNameGroups(int count) {

@@ -69,7 +69,7 @@ final class Decimals {
   /** Returns the product in the form of a price, rounded up to six decimals. */
   static long multiplyPrice(long price, long quantity) {
     if ((price | quantity) >= 0) {
-      long product = OrderValues.multiplyUp(quantity, price, 1);
+      long product = OrderValues.multiplyUp(quantity, price);
       return product < 0 ? INVALID : product;
     }
     long millionths = OrderValues.multiplyUp(quantity, price, MILLIONTHS_PER_MONEY_UNIT);

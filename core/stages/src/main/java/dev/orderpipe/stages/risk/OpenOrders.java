@@ -155,7 +155,7 @@ final class OpenOrders extends OrderRows {
 
   /** Returns what the order would reserve with these open quantities, or -1 for an overflow. */
   long computeReservedValue(long quantity, long pendingQuantity) {
-    long value = OrderValues.multiplyUp(quantity, getUnitValue(), 1);
+    long value = OrderValues.multiplyUp(quantity, getUnitValue());
     return pendingQuantity == 0 ? value : includePendingValue(value, pendingQuantity);
   }
 
@@ -333,7 +333,7 @@ final class OpenOrders extends OrderRows {
 
   private long includePendingValue(long value, long pendingQuantity) {
     long unitValue = replaces.selectRow(getReplaceRow()).getUnitValue();
-    long pendingValue = OrderValues.multiplyUp(pendingQuantity, unitValue, 1);
+    long pendingValue = OrderValues.multiplyUp(pendingQuantity, unitValue);
     return (value | pendingValue) < 0 ? OrderValues.OVERFLOW : Math.max(value, pendingValue);
   }
 

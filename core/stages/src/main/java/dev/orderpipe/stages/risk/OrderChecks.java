@@ -68,7 +68,7 @@ final class OrderChecks {
         return reason;
       }
     }
-    value = OrderValues.multiplyUp(request.getQuantity(), unitValue, 1);
+    value = OrderValues.multiplyUp(request.getQuantity(), unitValue);
     if (value == OrderValues.OVERFLOW) {
       return Reason.OVERFLOW;
     }

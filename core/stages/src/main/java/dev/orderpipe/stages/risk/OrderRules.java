@@ -181,7 +181,7 @@ final class OrderRules {
     if (addedClaim > 0 && addedClaim > position.getUnclaimedQuantity()) {
       return Reason.INSUFFICIENT_POSITION;
     }
-    return checks.checkExposure(OrderValues.multiplyUp(quantity, unitValue, 1) - reservedValue);
+    return checks.checkExposure(OrderValues.multiplyUp(quantity, unitValue) - reservedValue);
   }
 
   /** {@code symbol} is from {@link Instruments#acquireCode}, or with {@code IS_CASH} a position. */

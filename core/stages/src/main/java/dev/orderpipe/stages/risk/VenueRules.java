@@ -94,7 +94,7 @@ final class VenueRules {
     long quantity = fill.getQuantity();
     long consumed =
         isNotional
-            ? OrderValues.multiplyUp(quantity, fill.getPriceOrAmount(), 1) & Long.MAX_VALUE
+            ? OrderValues.multiplyUp(quantity, fill.getPriceOrAmount()) & Long.MAX_VALUE
             : quantity;
     long openQuantity = order.getOpenQuantity();
     long pendingQuantity = order.getPendingQuantity();

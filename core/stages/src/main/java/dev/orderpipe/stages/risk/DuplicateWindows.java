@@ -1,5 +1,6 @@
 package dev.orderpipe.stages.risk;
 
+import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.stages.table.LoadQueue;
 import dev.orderpipe.stages.table.LongTable;
 import dev.orderpipe.stages.table.RowCursor;
@@ -33,11 +34,11 @@ final class DuplicateWindows extends RowCursor {
 
   /** {@code symbolKey} is from {@link Instruments#toRowKey}. The result is odd. */
   static long hashValues(PlannedRequest order, long symbolKey, int sideCode) {
-    long hash =
-        mixWord(
-            mixWord(mixWord(mixWord(0, sideCode), order.getAccount()), symbolKey),
-            order.getQuantity());
-    return mixWord(hash, order.getPriceOrAmount()) | 1;
+    // With an invertible mix, a client could give the rows of many accounts one hash in the index.
+    long first = BatchDigest.HASHER.hashLongLongLongToLong(order.getAccount(), symbolKey, sideCode);
+    return BatchDigest.HASHER.hashLongLongLongToLong(
+            first, order.getQuantity(), order.getPriceOrAmount())
+        | 1;
   }
 
   int getCount() {
@@ -64,12 +65,6 @@ final class DuplicateWindows extends RowCursor {
   /** Adds the groups from which the next {@code count} new windows probably remove a key. */
   void addOldestGroups(LoadQueue loads, int count) {
     loads.addGroupsOfRows(table, (int) reuseOrdinal.get(), count);
-  }
-
-  /** A bijection of each argument. A client can only craft collisions within its own account. */
-  private static long mixWord(long hash, long word) {
-    long product = (hash ^ word) * 0x9E37_79B9_7F4A_7C15L;
-    return product ^ (product >>> Integer.SIZE);
   }
 
   private void beginWindow(long nowMicros) {

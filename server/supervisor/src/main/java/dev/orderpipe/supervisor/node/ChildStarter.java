@@ -10,7 +10,6 @@ import dev.orderpipe.node.split.SplitLayout;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.KeySource;
-import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.Cluster;
@@ -19,16 +18,12 @@ import dev.orderpipe.supervisor.split.SplitFiles;
 import dev.orderpipe.supervisor.storage.PreUpgradeFiles;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.Polling;
-import dev.orderpipe.tuning.HostInspector;
-import dev.orderpipe.tuning.TuningProfile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
@@ -37,7 +32,6 @@ import org.slf4j.LoggerFactory;
 /** Prepares the start of a node that may belong to the child of a pending split. */
 public final class ChildStarter {
   private static final Logger LOG = LoggerFactory.getLogger(ChildStarter.class);
-  private static final Duration WARM_UP_LIMIT = Duration.ofSeconds(4);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   /** Limits the copy from the parent to 200 MB/s, which leaves its replicas their network. */
@@ -73,13 +67,9 @@ public final class ChildStarter {
    * directory.
    */
   static void seedSlot(Cluster cluster, NodeConfig node) throws IOException {
-    ChildStarter starter = new ChildStarter(cluster, node);
-    if (!starter.isSeeded()) {
-      starter.warmUpRequestPath();
-    }
     String lockName = "seed-%d-%d.lock".formatted(node.partition(), node.id().slot());
     try (Closeable _ = new SplitFiles(cluster.directory()).lockFile(lockName)) {
-      starter.runSeeder();
+      new ChildStarter(cluster, node).runSeeder();
     }
   }
 
@@ -115,31 +105,6 @@ public final class ChildStarter {
 
   private boolean isSeeded() {
     return Files.exists(getDataDirectory(Role.SEQUENCER).resolve(LogDisks.LAST_FILE_NAME));
-  }
-
-  /**
-   * Copying the parent's log runs none of the code that serves gateways, and at the fork their
-   * requests would wait while that is loaded and compiled.
-   */
-  private void warmUpRequestPath() throws IOException {
-    ClusterConfig config = cluster.config();
-    TuningProfile profile = HostInspector.THIS_HOST.selectProfile(config, node);
-    List<NodeConfig> localNodes = config.getNodesOn(node.address().getAddress());
-    boolean ownsMachine =
-        localNodes.stream().allMatch(local -> local.partition() == node.partition());
-    Duration limit =
-        NodeWarmUp.getLimit(
-            ownsMachine
-                ? WARM_UP_LIMIT
-                : Collections.min(List.of(WARM_UP_LIMIT, profile.warmUpLimit())));
-    if (limit.isPositive()
-        && NodeWarmUp.fitsMemory(HostInspector.readNodeMemory(), localNodes.size())) {
-      NodeWarmUp.runBeforeStart(
-          config,
-          profile,
-          cluster.directory().getRunDirectory().resolve(node.getFileName() + ".warm-up"),
-          Collections.min(List.of(limit, WARM_UP_LIMIT)));
-    }
   }
 
   private void checkPending(SplitLayout layout) {

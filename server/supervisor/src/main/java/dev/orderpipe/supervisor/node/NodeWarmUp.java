@@ -82,16 +82,12 @@ public final class NodeWarmUp implements Agent {
 
   /** Returns the time limit that the environment sets, or else that of {@code profile}. */
   public static Duration getLimit(TuningProfile profile) {
-    return getLimit(profile.warmUpLimit());
-  }
-
-  static Duration getLimit(Duration defaultLimit) {
     String seconds = System.getenv(LIMIT_VARIABLE);
     if (seconds != null && !seconds.matches("\\d{1,6}")) {
       throw CommandException.forBadInput(
           LIMIT_VARIABLE + " must be a number of seconds, but is \"" + seconds + '"');
     }
-    return seconds == null ? defaultLimit : Duration.ofSeconds(Long.parseLong(seconds));
+    return seconds == null ? profile.warmUpLimit() : Duration.ofSeconds(Long.parseLong(seconds));
   }
 
   static boolean fitsMemory(HostMemory memory, int nodeCount) {
@@ -108,21 +104,6 @@ public final class NodeWarmUp implements Agent {
         () ->
             cluster.queryStatus(nodes, /* includeMetrics= */ false).nodes().stream()
                 .noneMatch(NodeSummary::isWarmingUp));
-  }
-
-  /** Returns after a warm-up of about {@code limit}, for a node that no request waits for yet. */
-  static void runBeforeStart(
-      ClusterConfig config, TuningProfile profile, Path scratchDirectory, Duration limit)
-      throws IOException {
-    FileTrees.deleteTree(scratchDirectory);
-    try (Closeable _ = Logging.muteThread();
-        WarmUp warmUp = new WarmUp(config, profile, scratchDirectory)) {
-      warmUp.runFor(limit);
-    } catch (IOException | RuntimeException e) {
-      LOG.warn("The warm-up failed, so the first requests will be slower", e);
-    } finally {
-      FileTrees.deleteTree(scratchDirectory);
-    }
   }
 
   void start(ClusterConfig config, TuningProfile profile, Path scratchDirectory) {

@@ -15,6 +15,10 @@ import dev.orderpipe.node.NodeHooks;
 import dev.orderpipe.node.NodeIdentity;
 import dev.orderpipe.node.NodeSettings;
 import dev.orderpipe.protocol.auth.Key;
+import dev.orderpipe.protocol.auth.KeyChange;
+import dev.orderpipe.protocol.auth.KeyTable;
+import dev.orderpipe.protocol.auth.Keyring;
+import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
@@ -42,6 +46,8 @@ final class PrivatePipeline implements Agent, Closeable {
   /** Small enough that a few seconds reach flushes, merges, checkpoints and trims. */
   private static final StorageSettings STORAGE = new StorageSettings(12, 12, Long.MAX_VALUE);
 
+  private static final int ROTATION_CYCLE = 300;
+
   private static final int SEGMENT_BYTES = 1 << 20;
 
   /** A dedicated node never returns the heap that the nine private rings take. */
@@ -66,8 +72,10 @@ final class PrivatePipeline implements Agent, Closeable {
   private final PrivateNetwork network;
   private final ClusterConfig config;
   private final Key nodeKey;
+  private final Keyring nodeKeys;
   private @Nullable Node pausedNode;
   private long pauseEndNs;
+  private int cycleCount;
 
   /** Takes from {@code model} the settings that select code paths. */
   PrivatePipeline(Environment system, ClusterConfig model, ClusterDirectory directory)
@@ -77,6 +85,7 @@ final class PrivatePipeline implements Agent, Closeable {
     Files.createDirectories(directory.path());
     directory.getKeyFiles().generateKeys(GATEWAY_COUNT);
     nodeKey = directory.getKeyFiles().readNodeKey().getKeys().keys().firstEntry().getValue();
+    nodeKeys = nodeKey.openKeyring(Principals.NODES);
     List<InetAddress> modelHosts =
         model.partitions().getFirst().nodeAddresses().stream()
             .map(InetSocketAddress::getAddress)
@@ -106,7 +115,7 @@ final class PrivatePipeline implements Agent, Closeable {
       Path path = directory.resolve(node.name());
       NodeDisks disks = new NodeDisks(openDisk(path), openDisk(path.resolve("proof")));
       disks.format(node.id().role());
-      NodeIdentity identity = new NodeIdentity(config, node, nodeKey, /* pid= */ 0);
+      NodeIdentity identity = new NodeIdentity(config, node, nodeKeys, /* pid= */ 0);
       Environment environment =
           new PrivateEnvironment(system, network, new Metrics(), resources::push);
       nodes.add(Node.open(identity, settings, environment, disks, NodeHooks.NONE));
@@ -127,6 +136,9 @@ final class PrivatePipeline implements Agent, Closeable {
   public int doWork(long nowNs) {
     if (nowNs >= pauseEndNs) {
       pausedNode = null;
+    }
+    if (++cycleCount == ROTATION_CYCLE) {
+      activateNewKey();
     }
     int workCount = 0;
     for (int i = 0; i < nodes.size(); i++) {
@@ -153,6 +165,13 @@ final class PrivatePipeline implements Agent, Closeable {
     for (Closeable resource : resources) {
       resource.close();
     }
+  }
+
+  /** Makes the clients fetch new keys. That code would otherwise first run under load. */
+  private void activateNewKey() {
+    nodeKeys.addKey(/* generation= */ 1, Key.generate(system.getRandom()));
+    nodeKeys.mergeTable(
+        KeyTable.INITIAL.withChange(KeyChange.forGeneration(KeyChange.Action.ACTIVATE, 1)));
   }
 
   private NodeSettings createSettings(TuningProfile profile) {

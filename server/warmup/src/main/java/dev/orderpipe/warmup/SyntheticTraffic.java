@@ -10,6 +10,7 @@ import dev.orderpipe.client.Result;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Limits;
+import dev.orderpipe.protocol.auth.KeyChange;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.record.Side;
 import java.io.IOException;
@@ -111,6 +112,12 @@ final class SyntheticTraffic implements Agent {
     if (gateways.getLast().isAvailable() && roundCount++ % ROUNDS_PER_RECONNECT == 0) {
       gateways.removeLast().close();
       openGateway(PrivatePipeline.GATEWAY_COUNT);
+      Request change =
+          new Request()
+              .setKeyChange(
+                  KeyChange.forGeneration(KeyChange.Action.ACTIVATE, 0), "warm-up", "warm-up");
+      pendingCount +=
+          operator.isAvailable() && operator.submit(change, /* tag= */ 0) == null ? 1 : 0;
     }
     for (long count = drawLogUniform(MAX_ROUND_SIZE); count > 0; count--) {
       if (random.nextInt(BROKERAGE_INTERVAL) == 0 && operator.isAvailable()) {

@@ -11,7 +11,7 @@
 | 3. | | The nodes copy a checkpoint, and follow the parent's log as a standby does. They answer no client. The parent's leader samples the accounts of its requests |
 | 4. `SplitCommitted` | Both | The parent logs it once the child of every site has caught up. The boundary is the median of the sample |
 
-The command only logs steps 1 and 2, and waits. `SplitCancelled(attempt)` at the parent ends an attempt before step 4, and so does a data loss.
+Supervisors poll partition 0, so a machine needs no call from the command. The command only logs steps 1 and 2, and waits. `SplitCancelled(attempt)` at the parent ends an attempt before step 4, and so does a data loss.
 
 **The child never copies the parent's `SplitCommitted`.** When that is its next entry, it appends the same bytes with `isChild` set. Both logs share
 the records through `forkSequence`, and each has its own `SplitCommitted` at `forkSequence + 1`, in a batch of its own.
@@ -42,3 +42,29 @@ the records through `forkSequence`, and each has its own `SplitCommitted` at `fo
 | The parent keeps its log until the child has a stable checkpoint | A slow child would fill the parent's disk | The child reads the audit record, and `CheckpointGate` already makes its checkpoints stable locally |
 | A crash before the commit discards the child | A change of leader would waste a copy of minutes | Only `--cancel` or a data loss does |
 | The command chooses the child's number | Two commands on different machines choose the same one | Partition 0 reserves it |
+
+## What the simulator found
+
+`scripts/simulate --scenario split` kills, pauses and cuts the parent's leader, the child, a gateway and the command at each step. 6 of the first 300 seeds failed:
+
+| Failure | Cause | Fix |
+|---|---|---|
+| Gateways ignored the child's replies for good | A learner raises its epoch without a record, and a power loss of all its nodes lowered it again. A standby had the same bug | The new leader logs `EpochAdopted` |
+| The child never caught up | `CheckpointGate` passed one stable checkpoint per idle tick of 100 ms, and a parent can make more | A waiting learner ticks every 20 ms, and the parent pauses between checkpoints during a split |
+
+`SplitSimulationTest` has a case for each, which fails without the fix.
+
+## The delay at the fork
+
+Requests for the child's accounts wait from the parent's record until the child has copied up to it, applied its own, and answered. Most of that time
+is code that runs for the first time. On one-core servers at 20,000/s, on a busy host:
+
+| Part | Time |
+|---|---|
+| The child's record follows the parent's | 15-50 ms |
+| The child's leader starts to serve | 8-18 ms |
+| Its first replies follow | 35-60 ms |
+| The risk stage begins its sweep | 25-45 ms cold, 1 ms after `SweepWarmUp` |
+
+`SplitWarmUp` and `SweepWarmUp` run the commit on scratch state beforehand. **Running the node's whole warm-up for 4 s before the child's first checkpoint
+made it worse:** 123-248 ms in 8 splits, against 73-122 ms in 4 without it. The cause was not found, and it was removed.

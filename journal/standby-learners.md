@@ -1,7 +1,7 @@
 # A standby site is a whole partition that copies the log
 
 **Problem.** A lost site lost everything since its last backup, and a restored site paid a withdrawal twice. A second site must follow at
-full rate, take over within 2 s, and later serve as the child of a split.
+full rate, take over within 2 s, and later serve as the child of a [split](split.md).
 
 ## What a learner is
 
@@ -20,7 +20,7 @@ A copied entry keeps the primary's view, which only enters its digest. So both s
 |---|---|
 | `CheckpointStable` | `CheckpointGate` holds it back until it is true locally, with the same digests. That is the comparison, and it keeps every assumption about a stable checkpoint. The hold adds the difference of the two snapshots' durations to the lag |
 | `Checkpoint` | The primary's suffice. A replica now skips one that a later one has superseded, because a replay could otherwise skip the awaited one every time |
-| `Rewind` | Ignored. The epoch is a maximum that the leader raises, and that the others learn from the replicas' reports. Deriving it from the view would rewind at every failover |
+| `Rewind` | Ignored. The epoch is a maximum that the leader raises, and that the others learn from the replicas' reports. It is logged (`EpochAdopted`) once the site serves. Deriving it from the view would rewind at every failover |
 | `MembershipChanged`, `SlotReplaced` | Ignored. A seal readmits all nodes. No spare takes a slot at a standby |
 
 ## Roles
@@ -53,11 +53,6 @@ The plan was to delete `HistorySelection` once files name their timeline. The co
 [the bug that added it](bug-audit-unproved-history.md): when all disks return to an old copy, no node knows of a loss, so nobody starts a
 timeline, and the lost and the new rows have the same one. The files of earlier releases have none either. Only the hash chain tells those
 apart, and the same holds for the digest in a feed position. So timelines appear as rows, and in ExecIDs, which had nothing else.
-
-## For a split
-
-A child is a site that is registered, seeded and caught up in the same way. It needs a list of learners in `SiteMap`, and a record that starts
-its timeline without sealing the parent.
 
 ## Tests
 

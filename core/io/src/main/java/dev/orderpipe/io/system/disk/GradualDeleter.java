@@ -1,5 +1,6 @@
 package dev.orderpipe.io.system.disk;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.orderpipe.io.system.linux.Libc;
 import dev.orderpipe.io.system.linux.NativeFunction;
 import dev.orderpipe.io.system.scheduling.DiskAffinity;
@@ -31,7 +32,7 @@ final class GradualDeleter implements AutoCloseable {
   private static final int F_UNLCK = 2;
   private static final int SIGURG = 23;
 
-  private static final int STEP_BYTES = 128 << 10;
+  private static final int MIN_STEP_BYTES = 128 << 10;
   private static final long MAX_PAUSE_NS = 20_000_000;
 
   /** Each holds a descriptor. Further files are freed in one step. */
@@ -48,6 +49,9 @@ final class GradualDeleter implements AutoCloseable {
           TimeUnit.MINUTES,
           new ArrayBlockingQueue<>(MAX_QUEUED_FILES),
           Thread.ofPlatform().name("file-deleter").daemon().factory());
+
+  /** The lengths that the queued files and the current one still have. */
+  private final AtomicLong pendingBytes = new AtomicLong();
 
   /** Deletes {@code path} if it exists. Open handles and hard links keep the whole content. */
   void deleteFile(Path path) throws IOException {
@@ -67,6 +71,12 @@ final class GradualDeleter implements AutoCloseable {
     executor.shutdown();
   }
 
+  /** Returns a step that frees {@code pendingBytes} in time even if every pause is the longest. */
+  static long selectStepBytes(long pendingBytes, long remainingNs) {
+    long stepCount = Math.max(1, remainingNs / MAX_PAUSE_NS);
+    return Math.max(1, Math.ceilDiv(pendingBytes, stepCount * MIN_STEP_BYTES)) * MIN_STEP_BYTES;
+  }
+
   /** Returns whether the file has no name, and no other open handle in any process. */
   private static boolean isLastReference(int descriptor) throws IOException {
     // Linux grants a write lease only to a file's sole handle. A conflicting open would signal the
@@ -79,34 +89,35 @@ final class GradualDeleter implements AutoCloseable {
 
   private void submitRelease(int descriptor) {
     long deadlineNs = System.nanoTime() + MAX_DELAY_NS;
+    long length = getPath(descriptor).toFile().length();
+    pendingBytes.addAndGet(length);
     try {
-      executor.execute(() -> releaseFile(descriptor, deadlineNs));
+      executor.execute(() -> releaseFile(descriptor, length, deadlineNs));
     } catch (RejectedExecutionException _) {
+      pendingBytes.addAndGet(-length);
       Libc.closeDescriptor(descriptor);
     }
   }
 
-  private void releaseFile(int descriptor, long deadlineNs) {
+  private void releaseFile(int descriptor, long initialLength, long deadlineNs) {
+    long length = initialLength;
     try {
       DiskAffinity.excludeCurrentThread();
       tryPause(deadlineNs);
-      long length = Files.size(getPath(descriptor));
-      if (length > STEP_BYTES && isLastReference(descriptor)) {
-        truncateInSteps(descriptor, length, deadlineNs);
+      if (length > MIN_STEP_BYTES && isLastReference(descriptor)) {
+        while (length > 0 && tryPause(deadlineNs)) {
+          long stepBytes = selectStepBytes(pendingBytes.get(), deadlineNs - System.nanoTime());
+          long newLength = Math.max(0, Math.ceilDiv(length, MIN_STEP_BYTES) * MIN_STEP_BYTES - stepBytes);
+          FTRUNCATE.callChecked(descriptor, newLength);
+          pendingBytes.addAndGet(newLength - length);
+          length = newLength;
+        }
       }
     } catch (IOException e) {
       LOG.debug("Freeing a deleted file in one step", e);
     } finally {
+      pendingBytes.addAndGet(-length);
       Libc.closeDescriptor(descriptor);
-    }
-  }
-
-  private void truncateInSteps(int descriptor, long initialLength, long deadlineNs)
-      throws IOException {
-    for (long length = initialLength / STEP_BYTES * STEP_BYTES;
-        length >= 0 && tryPause(deadlineNs);
-        length -= STEP_BYTES) {
-      FTRUNCATE.callChecked(descriptor, length);
     }
   }
 

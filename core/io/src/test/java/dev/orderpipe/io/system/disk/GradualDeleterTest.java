@@ -37,6 +37,19 @@ class GradualDeleterTest {
   }
 
   @Test
+  void stepsGrowWithTheBacklogSoThatNoLargeRestIsFreedAtTheDeadline() {
+    long lengthBytes = 1L << 30;
+    for (long leftNs = 8_000_000_000L; leftNs > 0 && lengthBytes > 0; leftNs -= 10_000_000) {
+      long stepBytes = GradualDeleter.selectStepBytes(lengthBytes, leftNs);
+      assertThat(stepBytes).isLessThan(4 << 20);
+      lengthBytes -= stepBytes;
+    }
+
+    assertThat(lengthBytes).isNotPositive();
+    assertThat(GradualDeleter.selectStepBytes(40 << 20, 8_000_000_000L)).isEqualTo(128 << 10);
+  }
+
+  @Test
   void truncatesAndClosesUnusedFile() throws Exception {
     int observer = Libc.openDescriptor(file, O_PATH);
     try {

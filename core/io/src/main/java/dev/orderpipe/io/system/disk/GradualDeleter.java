@@ -1,6 +1,5 @@
 package dev.orderpipe.io.system.disk;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.orderpipe.io.system.linux.Libc;
 import dev.orderpipe.io.system.linux.NativeFunction;
 import dev.orderpipe.io.system.scheduling.DiskAffinity;
@@ -13,6 +12,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -107,7 +107,8 @@ final class GradualDeleter implements AutoCloseable {
       if (length > MIN_STEP_BYTES && isLastReference(descriptor)) {
         while (length > 0 && tryPause(deadlineNs)) {
           long stepBytes = selectStepBytes(pendingBytes.get(), deadlineNs - System.nanoTime());
-          long newLength = Math.max(0, Math.ceilDiv(length, MIN_STEP_BYTES) * MIN_STEP_BYTES - stepBytes);
+          long newLength =
+              Math.max(0, Math.ceilDiv(length, MIN_STEP_BYTES) * MIN_STEP_BYTES - stepBytes);
           FTRUNCATE.callChecked(descriptor, newLength);
           pendingBytes.addAndGet(newLength - length);
           length = newLength;

@@ -40,6 +40,19 @@ A single node that is down is no obstacle, because its machine's other processes
 A client's key is handed over only for the active generation. The table that activates it has all earlier revocations, so a node with a
 stale table cannot serve a revoked holder. Only the first feed key derives from the operator key, as in the releases.
 
+## Under load
+
+`benchmarks/run-rotation 3 4`: two rotations at 400,000 checked requests/s, on 16 cores of a Xeon whose other cores and only disk were busy. One run per row.
+Each rotation took 4.2 to 4.5 s, and no request was refused.
+
+| Slowest request, ms | First rotation | Second | Other seconds |
+|---|--:|--:|--:|
+| Cold code | 88 | 43 | 30 |
+| With a rotation in the warm-up | 61 | 35 | 21 |
+
+So the warm-up's gain is within the noise of these runs. In the slow seconds of the second run, the sequencers' log writes took up to 12 ms, while five directories
+on that one disk synced their key files, and polling threads were blocked for up to 13 ms, for a cause that was not traced.
+
 ## What failed
 
 - A restore kept the shared operator key revoked, and generated no other, so no command could run. `KeyProcedureTest` found it.

@@ -49,3 +49,17 @@ needs a flag that the shared tag cannot cover, and a receiver that accepts plain
 
 Still readable are the envelope, a fragment's header, the type of a slot datagram, and the text of a failed TCP exchange.
 `WireSecrecyTest` searches all datagrams and TCP messages of a simulated cluster with a standby for a planted account and ID.
+
+## Cost in the cluster
+
+The commit that encrypts against its parent, alternately on one quiet 32-core EPYC VM, with `benchmarks/run-lan 3 4`. Each turn ran 15 s at 400,000/s after
+8 s of warm-up, and then 5 s at an offered 2,400,000/s. Every answer was right, and none was refused at 400,000/s. Latencies are in ms.
+
+| Build | p50 | p99 | Worst second's p99 | Overload: million decided per second | CPU wait, s |
+|---|---|---|---|---|---|
+| `07e95146` | 1.24, 1.08, 1.38 | 2.71, 2.20, 2.93 | 5.3, 2.5, 4.0 | 1.49, 1.73, 1.65 | 0.12, 0.10, 0.27 |
+| `0749c0b8`, encrypted | 1.29, 1.19, 1.16 | 2.71, 2.46, 2.35 | 3.1, 3.7, 2.8 | 1.61, 1.64, 1.68 | 0.13, 0.10, 0.10 |
+
+The median rate is 0.6% lower, and no latency differs beyond the ranges. The p99 varies by 0.7 ms between turns, so these runs cannot resolve
+0.1 ms. By the table above, a request's seven or so hops add about 15 us, and its roughly 450 bytes per machine about 3% of that machine's work.
+Machines with one core or eight, and the later lookup of each packet's generation, were not measured this way.

@@ -55,8 +55,11 @@ final class FeedServer implements Network.BulkHandler {
 
   private static final int MAX_WAITING_GATEWAYS = 112;
 
-  /** A gateway that is further behind scans by itself, so that it does not delay the others. */
-  private static final int MAX_SHARED_BACKLOG = 32_768;
+  /**
+   * A gateway that is further behind scans by itself, so that it does not delay the others. This is
+   * about the ring's history, because many gateways that each scan by themselves cannot catch up.
+   */
+  private static final int MAX_SHARED_BACKLOG = 262_144;
 
   /** An answer starts at {@code firstSequence}, and ends once it reaches one of the other two. */
   private record Extent(long firstSequence, long lastSequence, int minBytes) {}

@@ -32,6 +32,9 @@ final class GatewayStreams {
 
   private static final int SCAN_BYTES = 64 << 10;
 
+  /** The matches of one round must fit a message. */
+  private static final int MAX_SCANS_PER_ROUND = 8;
+
   /** One request's interim answers. {@code message} must outlast the handler of {@code sink}. */
   static final class Stream {
     private final Semaphore signal = new Semaphore(0);
@@ -137,18 +140,15 @@ final class GatewayStreams {
         stream.signal.release();
       }
     }
-    if (!driverStream.isEnded) {
+    if (!driverStream.isEnded && findOldestSequence() > lastSequence) {
       awaitEntries(lastSequence);
     }
   }
 
   /** Returns 0, or the sequence number of a scan that the ring no longer has. */
   private long scanThrough(long lastSequence) throws IOException {
-    while (true) {
-      long sequence = Long.MAX_VALUE;
-      for (FilterScan scan : scans) {
-        sequence = scan.hasOtherHistory() ? sequence : Math.min(sequence, scan.getNextSequence());
-      }
+    for (int scanCount = 0; scanCount < MAX_SCANS_PER_ROUND; scanCount++) {
+      long sequence = findOldestSequence();
       if (sequence > lastSequence) {
         return 0;
       }
@@ -161,6 +161,15 @@ final class GatewayStreams {
       }
       FilterScan.scanEntries(cursor.wrapEntries(entries), keys, scans);
     }
+    return 0;
+  }
+
+  private long findOldestSequence() {
+    long sequence = Long.MAX_VALUE;
+    for (FilterScan scan : scans) {
+      sequence = scan.hasOtherHistory() ? sequence : Math.min(sequence, scan.getNextSequence());
+    }
+    return sequence;
   }
 
   /** Returns false if the stream must end. */

@@ -1,5 +1,16 @@
 package dev.orderpipe.systemtests;
 
+import dev.orderpipe.feed.filter.AccountRanges;
+import dev.orderpipe.client.ClusterAccess;
+import dev.orderpipe.feed.exchange.FeedClient;
+import dev.orderpipe.feed.exchange.FeedReader;
+import dev.orderpipe.feed.exchange.FilteredFeed;
+import java.util.stream.LongStream;
+import dev.orderpipe.feed.filter.MatchCursor;
+import java.util.Objects;
+import dev.orderpipe.feed.filter.OrderFilter;
+import dev.orderpipe.io.system.scheduling.PollingSettings;
+import dev.orderpipe.io.system.SystemEnvironment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -104,6 +115,20 @@ class LiveFeedTest {
     } finally {
       threads.shutdownNow();
     }
+  }
+
+  /** The backlog's matches exceed one message. Only a request that waits uses the shared scan. */
+  @Test
+  void theSharedScanServesAGatewaysBacklog(@TempDir Path directory) throws Exception {
+    fixture = new ClusterFixture(directory);
+    fixture.initializeCluster("--test");
+    startNodes();
+    fixture.runCommand("bench", "--rate=20000", "--seconds=4", "--warmup=0").assertExitCode(0);
+    ClusterAccess access = ClusterAccess.readGateway(fixture.openCluster().directory().path(), 1);
+
+    assertThat(readMatchedSequences(access, /* maxWaitMs= */ 100))
+        .hasSizeGreaterThan(50_000)
+        .isEqualTo(readMatchedSequences(access, /* maxWaitMs= */ 0));
   }
 
   @Test
@@ -231,5 +256,32 @@ class LiveFeedTest {
         .mapToLong(
             report -> report == null ? 0 : report.metrics().getOrDefault("feed_streams_total", 0L))
         .sum();
+  }
+
+  private static List<Long> readMatchedSequences(ClusterAccess access, int maxWaitMs)
+      throws IOException {
+    var accounts = new AccountRanges.Range(1, access.config().accountCount());
+    OrderFilter filter =
+        new OrderFilter(1, new AccountRanges(List.of(accounts), LongStream.empty()));
+    LongStream.rangeClosed(accounts.first(), accounts.last()).forEach(filter::addKey);
+    FeedClient client =
+        new FeedClient(
+            new SystemEnvironment(PollingSettings.PORTABLE),
+            access.config().getTransportSettings(0),
+            access.key());
+    List<Long> sequences = new ArrayList<>();
+    try (FilteredFeed feed = new FilteredFeed(client, /* slot= */ 0, filter::encodeFilter)) {
+      long endSequence = Objects.requireNonNull(feed.fetchEndPosition()).getNextSequence();
+      for (long sequence = 1; sequence < endSequence; ) {
+        MatchCursor matches =
+            Objects.requireNonNull(
+                feed.fetchMatches(sequence, FeedReader.UNKNOWN_DIGEST, maxWaitMs));
+        while (matches.nextRecord()) {
+          sequences.add(matches.getRecord().getSequence());
+        }
+        sequence = matches.getNextSequence();
+      }
+    }
+    return sequences;
   }
 }

@@ -133,6 +133,16 @@ public final class OrderEvent {
         && change != OrderChange.REPLACE_REJECTED;
   }
 
+  /** Returns whether the change is the one that this client's cancel or replace has asked for. */
+  public boolean answersRequestOf(long requesterHash) {
+    return switch (change) {
+      case PENDING_CANCEL -> cancelClientHash == requesterHash && cause == RecordType.CANCEL;
+      case CANCELLED -> cancelClientHash == requesterHash;
+      case PENDING_REPLACE, REPLACED -> replaceClientHash == requesterHash;
+      default -> false;
+    };
+  }
+
   /** Returns the ID of the last replace that took effect, or else the order's own. */
   public TextField getCurrentId() {
     return replaceId.getLength() > 0 ? replaceId : id;

@@ -88,13 +88,14 @@ public final class Subscription implements OrderViewer {
     return cancelsOnDisconnect;
   }
 
-  /** A client also gets the changes of another's order while it awaits a cancel or a replace. */
+  /** Of another's order, a client gets the events that begin and end its own request. */
   @Override
   public boolean receivesChange(OrderEvent event) {
     return isAfterStart(event.partition, event.sequence)
         && (coversOrder(event.clientHash, event.account)
-            || event.cancelClientHash == clientHash
-            || event.replaceClientHash == clientHash);
+            || event.answersRequestOf(clientHash)
+            || (event.cancelClientHash == clientHash && !event.isCancelPending())
+            || (event.replaceClientHash == clientHash && !event.isReplacePending()));
   }
 
   @Override

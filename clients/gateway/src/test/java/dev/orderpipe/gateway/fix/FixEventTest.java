@@ -153,6 +153,27 @@ class FixEventTest {
   }
 
   @Test
+  void aRequestForAnothersOrderGetsOnlyItsOwnReports() throws IOException {
+    logOnDropCopy();
+    placeOrder();
+    accept(createOrder("B").setClient("desk-b"));
+    Request replace = new Request().setReplace(1, "R", "B", new BigDecimal(20), new BigDecimal(3));
+    feed.applyRequest(replace.setClient("desk-a").setTradingDay(TODAY), Reason.PENDING, 2);
+    accept(createTrade(RecordType.FILL, "F1", "B", "4", "2"));
+    accept(new Request().setVenueReplace(1, "V", "R").setOrderDay(TODAY));
+    connection.expectMessage("150=E", "11=R", "41=B");
+    connection.expectMessage("150=5", "11=R", "14=4");
+
+    Request cancel = new Request().setCancel(1, "C", "B");
+    feed.applyRequest(cancel.setClient("desk-a").setTradingDay(TODAY), Reason.PENDING, 2);
+    accept(createTrade(RecordType.FILL, "F2", "B", "6", "2"));
+    accept(createTrade(RecordType.FILL, "F3", "B", "10", "2"));
+    connection.expectMessage("150=6", "11=C");
+    connection.expectMessage("35=9", "11=C", "39=2", "102=0");
+    connection.expectNoMessage();
+  }
+
+  @Test
   void aPendingCancelOfAnOrderThatIsNotFollowedEndsByItsStatus() throws IOException {
     connection.sendMessage('F', 2, CANCEL);
     pipeline.answerAt(7, Reason.PENDING, /* wasOrderUnchanged= */ true);
@@ -261,18 +282,7 @@ class FixEventTest {
 
   @Test
   void aDropCopyGetsTheOrdersOfItsAccountsInFix42AndSubmitsNothing() throws IOException {
-    String password =
-        fixture.clients.addClient(
-            "copy",
-            new Permissions(AccountSet.parse("1"), Set.of(), Set.of(ClientOption.DROP_COPY)));
-    TestConnection copy = fixture.openConnection();
-    String logon =
-        fixture
-            .formatLogon()
-            .replace("desk-a", "copy")
-            .replace("554=" + fixture.password, "95=" + password.length() + "|96=" + password);
-    copy.sendText(TestConnection.frameFields("FIX.4.2", logon));
-    copy.expectMessage("35=A");
+    TestConnection copy = logOnDropCopy();
     placeOrder();
     accept(createTrade(RecordType.FILL, "F", "4", "2"));
     accept(createTrade(RecordType.BUST, "B", "4", "2"));
@@ -352,6 +362,22 @@ class FixEventTest {
     assertThat(connection.expectMessage("35=B")).contains("OrderMassStatusRequest");
   }
 
+  private TestConnection logOnDropCopy() throws IOException {
+    String password =
+        fixture.clients.addClient(
+            "copy",
+            new Permissions(AccountSet.parse("1"), Set.of(), Set.of(ClientOption.DROP_COPY)));
+    TestConnection copy = fixture.openConnection();
+    String logon =
+        fixture
+            .formatLogon()
+            .replace("desk-a", "copy")
+            .replace("554=" + fixture.password, "95=" + password.length() + "|96=" + password);
+    copy.sendText(TestConnection.frameFields("FIX.4.2", logon));
+    copy.expectMessage("35=A");
+    return copy;
+  }
+
   private void placeOrder() throws IOException {
     connection.sendMessage('D', 2, ORDER);
     pipeline.acceptCall();
@@ -389,9 +415,14 @@ class FixEventTest {
   }
 
   private static Request createTrade(RecordType type, String id, String quantity, String price) {
+    return createTrade(type, id, "A", quantity, price);
+  }
+
+  private static Request createTrade(
+      RecordType type, String id, String orderId, String quantity, String price) {
     return new Request()
         .setContent(
-            type, 1, id, "A", "IBM", Side.BUY, Quantities.parse(quantity), Prices.parse(price))
+            type, 1, id, orderId, "IBM", Side.BUY, Quantities.parse(quantity), Prices.parse(price))
         .setOrderDay(TODAY);
   }
 }

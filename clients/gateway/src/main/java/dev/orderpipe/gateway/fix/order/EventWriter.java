@@ -61,7 +61,9 @@ final class EventWriter {
     boolean hasOwnReplace =
         event.hasReplaceRequest() && event.replaceClientHash == viewer.getClientHash();
     OrderChange change = event.change;
-    if (!(change == OrderChange.CANCEL_REJECTED && hasOwnCancel)
+    if ((viewer.coversOrder(event.clientHash, event.account)
+            || event.answersRequestOf(viewer.getClientHash()))
+        && !(change == OrderChange.CANCEL_REJECTED && hasOwnCancel)
         && !(change == OrderChange.REPLACE_REJECTED && hasOwnReplace)) {
       MessageWriter report = output.beginReport(FIX44MsgTypes.ExecutionReport, route);
       addChangeIds(report, event, viewer, request);

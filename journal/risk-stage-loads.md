@@ -43,7 +43,7 @@ lowest is from a round in which the host was less busy. The instructions are tho
 I guessed that instructions were the cost, and fused the passes. With 14% fewer instructions the stage was 15% slower: a load that misses blocks retirement, so a loop of 50 to 150
 instructions has only a few misses in flight. The queue's loop has two loads per address, and all its misses now take a tenth of the stage.
 
-`PlainOrderPath` saved 6% with C2. Without it C1 is 12% slower than at the start, because it makes 31 calls per request. It duplicated rules, and any control switched it off.
+The change that deleted `PlainOrderPath` cost standard traffic 6% with C2. Without it C1 is 12% slower than at the start, because it makes 31 calls per request. It duplicated rules, and any control switched it off.
 
 | Tried, not kept | Result |
 |---|---|

@@ -80,7 +80,7 @@ final class WindowController {
     return (int) limit;
   }
 
-  private long getAllowance() {
+  private int getAllowance() {
     boolean isSole = confirmedSum >= MIN_SOLE_SESSION_SHARE * decidedSum;
     return MIN_ALLOWANCE + (isSole ? SOLE_SESSION_ALLOWANCE : urgentAllowance);
   }

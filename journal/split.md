@@ -52,7 +52,8 @@ the records through `forkSequence`, and each has its own `SplitCommitted` at `fo
 | Gateways ignored the child's replies for good | A learner raises its epoch without a record, and a power loss of all its nodes lowered it again. A standby had the same bug | The new leader logs `EpochAdopted` |
 | The child never caught up | `CheckpointGate` passed one stable checkpoint per idle tick of 100 ms, and a parent can make more | A waiting learner ticks every 20 ms, and the parent pauses between checkpoints during a split |
 
-`SplitSimulationTest` has a case for each, which fails without the fix.
+`SplitSimulationTest` has a case for each, which fails without the fix. Seeds 1000 to 2099 then passed, with 1,906 splits, 228 cancellations and 402 switchovers.
+The scenario has no promotion and no version activation.
 
 ## The delay at the fork
 
@@ -68,3 +69,10 @@ is code that runs for the first time. On one-core servers at 20,000/s, on a busy
 
 `SplitWarmUp` and `SweepWarmUp` run the commit on scratch state beforehand. **Running the node's whole warm-up for 4 s before the child's first checkpoint
 made it worse:** 123-248 ms in 8 splits, against 73-122 ms in 4 without it. The cause was not found, and it was removed.
+
+**The goal of 100 ms is missed on one-core servers.** `benchmarks/run-split 12 1 RATE SECONDS 8` ran on commit 13de64f5, on a busy host. From the fourth split on, a child starts
+on servers that already serve a partition. No split refused a request.
+
+| Requests/s | Longest delay before, ms | Longest delay of each split, ms | Duration of a split |
+|--:|--:|---|---|
+| 20,000 | 19 | 143, 79, 121, 252, 171; then the load's 150 s had ended, without a verdict | 19-31 s |

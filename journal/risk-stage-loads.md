@@ -26,6 +26,9 @@ and 0.8, 1.9 and 5.1 s for the second. The stage's figures are the last checkpoi
 Brokerage has 52, 69 and 67% of the standard's rate in the same run, and 2.2, 1.0 and 1.9 times its p99. The loss of the standard rate is not in the order or the risk
 stage, whose times did not rise, and was not traced.
 
+On 3 x 4 cores of a busy Xeon, `95035335` ran both traffics three times in turn in one cluster, for 6 s after 2 s of warm-up. The median second's p99 was 4.2, 3.0 and 3.0 ms for standard
+traffic, and 7.0, 5.3 and 4.5 for brokerage, so the miss is not only one of compilation. Stalls of 20 to 85 ms hit both, and made the whole runs' p99 4.1, 30 and 19 against 11, 14 and 4.6.
+
 ## What each change gained
 
 Median ns of the second checkpoint of `benchmarks/run-storage order`, on a Xeon with all versions running at once, in three rounds that rotated the cores. The values are sorted, and the

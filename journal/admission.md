@@ -63,7 +63,7 @@ The runs used `run-overload 3 3`, whose 7 cores can generate three times its cap
 | After 100 ms without a refusal the overload ended, and its next start queued 100 ms again | It lasts for 1 s while the load stays high |
 | A full window is answered in one burst per round trip, so most samples looked like a slow partition. Some sessions refused only after 0.8 s | A sample is slow only if the mean of about four is too |
 | The busiest session had 10,000 queued cancels, and a twentieth of the capacity | Half of an overloaded session's excess backlog adds to its allowance |
-| All windows together held 25 to 30 ms | A session beside others queues 512 requests and 1 ms of its own rate. The shared allowance and the detection of floods are deleted |
+| All windows together held 25 to 30 ms | A session that is overloaded by a surge queues only 512 requests and 1 ms of its own rate. That replaces the detection of floods |
 
 | Build | Offered for | p99 of decided requests, ms | Decided per second, thousands |
 |---|---|---|---|
@@ -83,6 +83,10 @@ The runs used `run-overload 3 3`, whose 7 cores can generate three times its cap
 
 Each row is one run. So the earlier price of half the throughput does not apply beside other sessions, whose batches keep the stages busy. A session with over 97% of the traffic keeps its 8,192.
 At 90%, a session that had been alone kept 94% beside a second busy one for good.
+
+Those runs applied the small allowance to every session, overloaded or not. That was wrong: slow stages add a delay that the base delay lacks, and at 12 ms the busiest gateway's window no longer
+carries its part of 400,000/s. On a contended host, a pause of the leader's machine then had a p99 of 273 and 393 ms, which this may explain. The allowance is now small only during an overload by a
+surge, and only while the partition keeps three quarters of its rate.
 
 **What stands in the way.** A burst of 50 ms must not be refused, so the first 70 ms of a surge are queued, and their cancels are decided after 60 to 190 ms. The leader's credit of 2,048, which it
 renews by halves, bounds how fast the busiest session sends them. Beside a flood the partition runs at its capacity, where its p99 is above 5 ms whoever sends the load.

@@ -52,6 +52,10 @@ final class OverloadDetector {
   private int slowSampleCount;
   private int samplesSinceRefusal;
   private boolean overloaded;
+  private boolean isLoadHigh;
+
+  /** The partition's rate when the overload began, and so with whole windows. */
+  private double saturatedRate;
 
   OverloadDetector(Duration maxQueueDelay) {
     maxDelayNs = maxQueueDelay.toNanos();
@@ -88,12 +92,21 @@ final class OverloadDetector {
       return false;
     }
     overloaded = true;
+    saturatedRate = meanDecidedRate;
     recordRefusal();
     return surgeSampleCount == SURGE_SAMPLE_COUNT || growingSampleCount >= SURGE_SAMPLE_COUNT;
   }
 
   boolean isOverloaded() {
     return overloaded;
+  }
+
+  /**
+   * Returns whether the session is overloaded by a load far above its usual one. It returns false
+   * while the partition is much slower than at the start, which a smaller window may have caused.
+   */
+  boolean isSurging() {
+    return overloaded && isLoadHigh && meanDecidedRate >= MIN_FULL_SPEED_RATIO * saturatedRate;
   }
 
   /** Returns whether the session is overloaded although the partition is as fast as ever. */
@@ -113,7 +126,7 @@ final class OverloadDetector {
     slowSampleCount = isSlow ? slowSampleCount + 1 : 0;
     boolean isGrowing = offered.getRate() > MIN_GROWTH_RATIO * transmitted.getRate();
     growingSampleCount = isGrowing ? growingSampleCount + 1 : 0;
-    boolean isLoadHigh = offered.getRate() > MIN_SURGE_RATIO * offered.getPeakRate();
+    isLoadHigh = offered.getRate() > MIN_SURGE_RATIO * offered.getPeakRate();
     boolean isSurge = isLoadHigh && isGrowing && !isSlow && isWarm();
     surgeSampleCount = Math.clamp(surgeSampleCount + (isSurge ? 1 : -1), 0, SURGE_SAMPLE_COUNT);
     // A fast moment of the partition does not end an overload whose load persists.

@@ -209,6 +209,7 @@ final class PartitionClient {
       replies.onReplies(session, node, buffer, offset, length, nowNs);
       repairs.recordReplyMessage();
       overload.recordSequence(replies.getConfirmedSequence());
+      window.getController().setSurging(overload.isSurging());
       window.getController().setUrgentBacklog(countUrgentBacklog());
     } else if (node.role() == Role.SEQUENCER
         && type == MessageType.SESSION_STATUS

@@ -19,12 +19,12 @@ final class WindowController {
   static final long ALLOWANCE_NS = 1_000_000;
 
   /**
-   * The stages work in parallel only on several large batches, so a session that is nearly alone
-   * needs this many more to use the capacity.
+   * Divided among the sessions by their rates. The stages work in parallel only on several large
+   * batches, and slow stages have a longer round trip than the base delay says.
    */
-  static final int SOLE_SESSION_ALLOWANCE = 8192;
+  static final int SHARED_ALLOWANCE = 8192;
 
-  /** Exceeds the share that this allowance leaves a session beside a second busy one. */
+  /** Exceeds the share that the shared allowance leaves a session beside a second busy one. */
   private static final double MIN_SOLE_SESSION_SHARE = 0.97;
 
   // Equal rates would leave the busiest session's queued cancels waiting for a second.
@@ -40,6 +40,7 @@ final class WindowController {
   private long minRoundTripNs = Long.MAX_VALUE;
   private long commitDelayNs;
   private int urgentAllowance;
+  private boolean isSurging;
   private long limit = MIN_ALLOWANCE;
 
   // Decaying sums: this session's requests, and those of all sessions.
@@ -54,6 +55,11 @@ final class WindowController {
   /** Takes the length of an overloaded session's backlog, which only urgent requests make long. */
   void setUrgentBacklog(int requestCount) {
     urgentAllowance = Math.min(requestCount / URGENT_BACKLOG_DIVISOR, MAX_URGENT_ALLOWANCE);
+  }
+
+  /** A surging session gives up its part of the shared allowance, unless it is nearly alone. */
+  void setSurging(boolean isSurging) {
+    this.isSurging = isSurging;
   }
 
   /**
@@ -81,7 +87,9 @@ final class WindowController {
   }
 
   private int getAllowance() {
-    boolean isSole = confirmedSum >= MIN_SOLE_SESSION_SHARE * decidedSum;
-    return MIN_ALLOWANCE + (isSole ? SOLE_SESSION_ALLOWANCE : urgentAllowance);
+    double share = confirmedSum / Math.max(1, decidedSum);
+    int sharedPart =
+        isSurging && share < MIN_SOLE_SESSION_SHARE ? 0 : (int) (share * SHARED_ALLOWANCE);
+    return MIN_ALLOWANCE + Math.max(sharedPart, urgentAllowance);
   }
 }

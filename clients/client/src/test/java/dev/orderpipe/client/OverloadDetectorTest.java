@@ -77,6 +77,20 @@ class OverloadDetectorTest {
   }
 
   @Test
+  void surgingEndsWithTheLoadOrThePartitionsSpeed() {
+    warmUp();
+    findOverloadStart(200, 3 * CAPACITY, CAPACITY);
+    assertThat(detector.isSurging()).isTrue();
+
+    findOverloadStart(100, 3 * CAPACITY, CAPACITY / 2);
+    assertThat(detector.isSurging()).isFalse();
+    findOverloadStart(100, 3 * CAPACITY, CAPACITY);
+    assertThat(detector.isSurging()).isTrue();
+    findOverloadStart(30, PEAK, CAPACITY);
+    assertThat(detector.isSurging()).isFalse();
+  }
+
+  @Test
   void surgeIsDetectedAlthoughTheRepliesArriveInBursts() {
     warmUp();
 

@@ -2,7 +2,7 @@ package dev.orderpipe.client;
 
 import static dev.orderpipe.client.WindowController.ALLOWANCE_NS;
 import static dev.orderpipe.client.WindowController.MIN_ALLOWANCE;
-import static dev.orderpipe.client.WindowController.SOLE_SESSION_ALLOWANCE;
+import static dev.orderpipe.client.WindowController.SHARED_ALLOWANCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -21,15 +21,18 @@ class WindowControllerTest {
   @ValueSource(longs = {400_000, 3_000_000, 6_000_000})
   void aSoleSessionFillsThePipelineAndQueuesAllAllowances(long baseDelayNs) {
     WindowController controller = new WindowController();
+    controller.setSurging(true);
     runRounds(baseDelayNs, controller);
     assertThat(controller.getLimit() - (baseDelayNs + ALLOWANCE_NS) / SERVICE_NS)
-        .isCloseTo(MIN_ALLOWANCE + SOLE_SESSION_ALLOWANCE, withinPercentage(5));
+        .isCloseTo(MIN_ALLOWANCE + SHARED_ALLOWANCE, withinPercentage(5));
   }
 
   @Test
-  void aSessionBesideAnotherQueuesOnlyTheLeastAllowance() {
+  void aSurgingSessionQueuesOnlyTheLeastAllowanceBeforeOthers() {
     WindowController first = new WindowController();
     WindowController second = new WindowController();
+    first.setSurging(true);
+    second.setSurging(true);
     second.recordReply(1, 400_000);
     runRounds(400_000, first, second);
     assertThat(first.getLimit()).isCloseTo(MIN_ALLOWANCE + (400 + 1000) / 2, withinPercentage(5));
@@ -40,6 +43,8 @@ class WindowControllerTest {
     WindowController urgent = new WindowController();
     WindowController other = new WindowController();
     urgent.setUrgentBacklog(4000);
+    urgent.setSurging(true);
+    other.setSurging(true);
     other.recordReply(1, 400_000);
 
     runRounds(400_000, urgent, other);
@@ -55,6 +60,18 @@ class WindowControllerTest {
     second.recordReply(1, 3_000_000);
     runRounds(3_000_000, first, second);
     assertThat(second.getLimit()).isCloseTo(first.getLimit(), withinPercentage(5));
+  }
+
+  @Test
+  void twoSessionsKeepLargeWindowsWhenTheStagesBecomeSlow() {
+    WindowController first = new WindowController();
+    WindowController second = new WindowController();
+    second.recordReply(1, 400_000);
+    runRounds(400_000, first, second);
+
+    runRounds(30_000_000, first, second);
+
+    assertThat(second.getLimit()).isGreaterThan(SHARED_ALLOWANCE / 2);
   }
 
   @Test

@@ -56,6 +56,8 @@ on that one disk synced their key files, and polling threads were blocked for up
 ## What failed
 
 - A restore kept the shared operator key revoked, and generated no other, so no command could run. `KeyProcedureTest` found it.
+- The simulator's scenario passed 16 seeds without the rule that a revocation ends its batch, because its load is too low to share one.
+  `stampsNoQueuedRequestAfterItsRevocation` fails without it.
 - "No old key for 3 s" is also true while a gateway is cut off, or the whole site is paused. The leader now counts an open session for 12 s after
   its last message, and the command does not count an outage. A subscriber that is cut off for those 3 s still needs a copy of its file.
 - Gateways that share datagrams use one key from all of theirs, and an envelope cannot name 255 issues. So a range has only first issues, and each

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.auth.KeyChange;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.control.RelayedEncoder;
 import dev.orderpipe.protocol.transport.MessageType;
@@ -55,6 +56,25 @@ class SessionProtocolTest {
 
     assertThat(gateway.status.sessionNumber()).isGreaterThan(gateway.sessionNumber);
     assertThat(stamps).hasSize(1);
+  }
+
+  /** The leader receives all three messages in one cycle, so they could share a batch. */
+  @Test
+  void stampsNoQueuedRequestAfterItsRevocation() throws IOException {
+    TestClient operator = cluster.openClient(Principals.OPERATOR);
+    TestClient other = cluster.openClient(2);
+    operator.waitTime = Duration.ofMillis(1);
+    gateway.waitTime = Duration.ofMillis(1);
+    other.waitTime = Duration.ofMillis(1);
+
+    cluster.getMember(leader).process().pause();
+    operator.sendKeyChange(new KeyChange(KeyChange.Action.REVOKE, 1, 0, ""));
+    gateway.sendRequests(0, 2);
+    other.sendRequests(0, 1);
+    cluster.getMember(leader).process().resume();
+    cluster.simulation.runFor(Duration.ofMillis(50));
+
+    assertThat(stamps).map(Stamp::sessionId).containsExactly(operator.sessionId, 2);
   }
 
   @Test

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.auth.KeyChange;
 import dev.orderpipe.protocol.control.OpenSessionEncoder;
 import dev.orderpipe.protocol.control.RequestsEncoder;
 import dev.orderpipe.protocol.control.SessionProbeEncoder;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
 import dev.orderpipe.protocol.record.BatchLayout;
+import dev.orderpipe.protocol.record.KeyChangeCodec;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
@@ -18,6 +21,7 @@ import dev.orderpipe.simulatedio.SimulatedPartition;
 import dev.orderpipe.simulatedio.Simulation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 
 /** Sends single messages to one member, never retransmits, and keeps the leader's last status. */
 final class TestClient implements Agent, MessageHandler {
@@ -30,6 +34,7 @@ final class TestClient implements Agent, MessageHandler {
 
   final SessionStatusDecoder status =
       new SessionStatusDecoder().wrap(statusMessage, 0, SessionStatusDecoder.BLOCK_LENGTH, 0);
+  Duration waitTime = ROUND_TRIP_BOUND;
   NodeId target;
   int sessionId;
   long sessionNumber;
@@ -71,11 +76,28 @@ final class TestClient implements Agent, MessageHandler {
     sendMessage(MessageType.REQUESTS, requests);
   }
 
-  /** Sends a message, and runs the simulation for longer than its processing takes. */
+  /** Sends the first command of an operator's session. */
+  void sendKeyChange(KeyChange change) {
+    Buffer requests = new Buffer(RequestsEncoder.BLOCK_LENGTH + BatchLayout.MAX_RECORD_BYTES);
+    int offset =
+        new RequestsEncoder()
+            .wrap(requests, 0)
+            .sessionId(sessionId)
+            .sessionNumber(sessionNumber)
+            .limit();
+    int bodyLength =
+        KeyChangeCodec.encodeChange(
+            change, "test", "test", requests, offset + BatchLayout.RECORD_HEADER_BYTES);
+    offset +=
+        BatchLayout.putRecordHeader(requests, offset, RecordType.CHANGE_KEYS.getCode(), bodyLength);
+    sendMessage(MessageType.REQUESTS, new Buffer(Arrays.copyOf(requests.byteArray(), offset)));
+  }
+
+  /** Sends a message, and by default runs the simulation for longer than its processing takes. */
   void sendMessage(MessageType type, Buffer body) {
     endpoint.transport().getOutbox(target).append(type, body, 0, body.capacity());
     endpoint.transport().flush();
-    simulation.runFor(ROUND_TRIP_BOUND);
+    simulation.runFor(waitTime);
   }
 
   @Override

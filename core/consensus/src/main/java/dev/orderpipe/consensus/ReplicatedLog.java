@@ -30,8 +30,8 @@ public interface ReplicatedLog extends Agent {
   /** Returns the index of the last entry in this member's log, committed or not. */
   long getLastIndex();
 
-  /** Makes a follower acknowledge entries on receipt, for the leader's {@link #readReplicated}. */
-  void acknowledgeReceipts();
+  /** Sets whether a follower acknowledges entries on receipt, for the leader's {@link #readReplicated}. */
+  void setAcknowledgesReceipts(boolean acknowledgesReceipts);
 
   /**
    * Passes the entry at {@code index}, which follows {@link #getCommitIndex}, to {@code handler} if

@@ -120,7 +120,7 @@ public final class SequencerService implements NodeService, LogListener {
         new Emitter(
             link,
             new CommitSender(transport),
-            settings.speculates(),
+            
             log,
             monitor,
             settings.getWindowSize(),
@@ -205,6 +205,9 @@ public final class SequencerService implements NodeService, LogListener {
       sites.runTick(caughtUp, nowNs);
       heartbeat.runTick(caughtUp, sites.exceedsLagLimit(), nowNs);
       stallDetector.recordProgress(log, monitor, nowNs);
+      if (settings.speculates()) {
+        emitter.updateSpeculation(committed.getLastSequence(), nowNs);
+      }
       if (leader != null) {
         abdicateIfCutOff();
         leader.reviewCluster();

@@ -111,8 +111,7 @@ final class Agreement implements MessageHandler, AutoCloseable {
     return workCount;
   }
 
-  void acknowledgeReceipts() {
-    publisher.acknowledgeReceipts();
+  void setAcknowledgesReceipts(boolean acknowledgesReceipts) { publisher.setAcknowledgesReceipts(acknowledgesReceipts);
   }
 
   long getReplicatedIndex() {

@@ -161,8 +161,7 @@ public final class LogMember
   }
 
   @Override
-  public void acknowledgeReceipts() {
-    agreement.acknowledgeReceipts();
+  public void setAcknowledgesReceipts(boolean acknowledgesReceipts) { agreement.setAcknowledgesReceipts(acknowledgesReceipts);
   }
 
   @Override

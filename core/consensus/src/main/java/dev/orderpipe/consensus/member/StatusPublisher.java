@@ -33,9 +33,8 @@ final class StatusPublisher {
     encoder.wrap(self.getBuffer(), 0);
   }
 
-  /** Makes a follower send its status for new entries, without waiting for their write. */
-  void acknowledgeReceipts() {
-    acknowledgesReceipts = true;
+  /** Sets whether a follower sends its status for new entries, without waiting for their write. */
+  void setAcknowledgesReceipts(boolean acknowledgesReceipts) { this.acknowledgesReceipts = acknowledgesReceipts;
   }
 
   /** Sends a status if one is due. {@code replaying}: the listener is far behind the log. */

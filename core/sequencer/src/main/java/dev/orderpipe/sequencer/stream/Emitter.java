@@ -28,7 +28,7 @@ public final class Emitter implements EntryHandler, Agent {
   private final LinkSender link;
   private final CommitSender commitSender;
   private final Speculator speculator;
-  private final boolean speculates;
+  
   private final StageProgress progress;
   private final ReplaySource source;
   private final FlowWindow replayWindow;
@@ -42,18 +42,16 @@ public final class Emitter implements EntryHandler, Agent {
   public Emitter(
       LinkSender link,
       CommitSender commitSender,
-      boolean speculates,
+      
       ReplicatedLog log,
       StageProgress progress,
       WindowSize window,
       Metrics metrics) {
     this.link = link;
     this.commitSender = commitSender;
-    this.speculates = speculates;
+    
     speculator = new Speculator(link, log, metrics);
-    if (speculates) {
-      log.acknowledgeReceipts();
-    }
+    
     this.progress = progress;
     source = new ReplaySource(log, window.bytes());
     replayWindow = new FlowWindow(window.divideBy(REPLAY_WINDOW_DIVISOR));
@@ -73,6 +71,11 @@ public final class Emitter implements EntryHandler, Agent {
   /** While disabled the emitter only fills the ring, because its epoch may be outdated. */
   public void setEnabled(boolean enabled) {
     this.enabled = enabled;
+  }
+
+  /** Permits speculation, unless {@code lastSequence} grows too fast. Is called periodically. */
+  public void updateSpeculation(long lastSequence, long nowNs) {
+    speculator.recordSequence(lastSequence, nowNs);
   }
 
   /** See {@link LinkSender#setStableCheckpointIndex}. */
@@ -115,7 +118,7 @@ public final class Emitter implements EntryHandler, Agent {
     int workCount = commitSender.doWork(nowNs);
     if (isReplaying()) {
       workCount += replayEntries(nowNs);
-    } else if (speculates && isProgressKnown()) {
+    } else if (isProgressKnown()) {
       workCount += speculator.emitReplicatedEntries();
     }
     return workCount + link.doWork(nowNs);

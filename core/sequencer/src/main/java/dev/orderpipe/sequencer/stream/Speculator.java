@@ -1,5 +1,6 @@
 package dev.orderpipe.sequencer.stream;
 
+import dev.orderpipe.io.RateMonitor;
 import dev.orderpipe.consensus.EntryHandler;
 import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.io.Metrics;
@@ -19,15 +20,20 @@ import java.util.concurrent.atomic.AtomicLong;
  * Entries that can hold a control record wait for their commit, so no checkpoint is speculative.
  */
 final class Speculator implements EntryHandler {
+  /** Per second. From here on the leader nears its capacity, of which speculation takes a tenth. */
+  private static final long MIN_PAUSING_RATE = 1_400_000;
+
   private static final long NONE = 0;
 
   private final BatchReader reader = new BatchReader();
   private final BatchOrigin origin = new BatchOrigin();
-  private final LinkSender link;
+  private final RateMonitor rateMonitor = new RateMonitor(MIN_PAUSING_RATE);
+ private final LinkSender link;
   private final ReplicatedLog log;
   private final AtomicLong withdrawnCount;
 
-  private long commitIndex;
+  private boolean isActive;
+ private long commitIndex;
   private long commitDigest;
 
   /** The newest entry that was emitted and is not committed, or {@code NONE}. */
@@ -42,6 +48,12 @@ final class Speculator implements EntryHandler {
     this.link = link;
     this.log = log;
     withdrawnCount = metrics.register("sequencer_withdrawn_batches_total");
+  }
+
+  /** Takes the last committed sequence number. Nothing is emitted before the first call. */
+  void recordSequence(long sequence, long nowNs) {
+    isActive = !rateMonitor.pollHighRate(sequence, nowNs);
+    log.setAcknowledgesReceipts(isActive);
   }
 
   /** Follows a reset of the link to the committed entry with {@code index} and {@code digest}. */
@@ -73,7 +85,7 @@ final class Speculator implements EntryHandler {
   int emitReplicatedEntries() {
     long startIndex = link.getHighestIndex();
     for (long index = startIndex + 1;
-        index == link.getHighestIndex() + 1 && index != heldIndex;
+        isActive && index == link.getHighestIndex() + 1 && index != heldIndex;
         index++) {
       log.readReplicated(index, this);
     }

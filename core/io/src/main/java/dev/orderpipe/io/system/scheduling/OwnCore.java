@@ -2,6 +2,7 @@ package dev.orderpipe.io.system.scheduling;
 
 import static dev.orderpipe.io.system.scheduling.ThreadAffinity.CURRENT_THREAD;
 
+import dev.orderpipe.io.RateMonitor;
 import dev.orderpipe.io.Environment.Priority;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,6 +28,9 @@ public final class OwnCore implements AutoCloseable {
   private static final double MAX_ISOLATED_WAIT_SHARE = 0.35;
   private static final double MAX_IDLE_CLASS_WAIT_SHARE = 0.8;
 
+  /** Per second. A pair decides 750,000 to 1,200,000 requests, depending on the processor. */
+  private static final long MIN_PROMOTING_RATE = 700_000;
+
   /** The workers that started before the claim, by thread ID. */
   private final Map<Integer, Priority> workerPriorities = new ConcurrentHashMap<>();
 
@@ -34,7 +38,7 @@ public final class OwnCore implements AutoCloseable {
   private final BooleanSupplier allowsSpinning;
   private final CoreAssignment cores;
   private final boolean usesIdleClass;
-  private final RateMonitor rateMonitor = new RateMonitor();
+  private final RateMonitor rateMonitor = new RateMonitor(MIN_PROMOTING_RATE);
   private final StarvationGuard guard;
   private @Nullable CoreSpinner spinner;
   private volatile int pollingThreadId = -1;

@@ -1,7 +1,6 @@
-package dev.orderpipe.io.system.scheduling;
+package dev.orderpipe.io;
 
-import static dev.orderpipe.io.system.scheduling.RateMonitor.MIN_HIGH_RATE;
-import static dev.orderpipe.io.system.scheduling.StarvationGuard.PROMOTION_NS;
+import static dev.orderpipe.io.RateMonitor.HOLD_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -9,7 +8,9 @@ import org.junit.jupiter.api.Test;
 class RateMonitorTest {
   private static final long SECOND_NS = 1_000_000_000;
 
-  private final RateMonitor monitor = new RateMonitor();
+  private static final long MIN_HIGH_RATE = 700_000;
+
+  private final RateMonitor monitor = new RateMonitor(MIN_HIGH_RATE);
   private long sequence;
   private long nowNs;
 
@@ -19,7 +20,7 @@ class RateMonitorTest {
     assertThat(advance(SECOND_NS, MIN_HIGH_RATE - 1)).isFalse();
     assertThat(advance(SECOND_NS / 100, MIN_HIGH_RATE / 10)).as("a short burst").isFalse();
     assertThat(advance(SECOND_NS, MIN_HIGH_RATE)).isTrue();
-    assertThat(advance(PROMOTION_NS - 1, 0)).isTrue();
+    assertThat(advance(HOLD_NS - 1, 0)).isTrue();
     assertThat(advance(1, 0)).isFalse();
   }
 

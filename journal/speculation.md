@@ -17,7 +17,7 @@ memory** survives every single fault, exactly as in Viewstamped Replication with
 | `LogWitness` | It stores and contradicts by committed entries only. An order or risk replica confirms a log only if that also has its newest speculative entry |
 | A lost entry | The sequencer that still runs withdraws it. Two senders then outvote the replica, as after a wrong computation. No new recovery path exists |
 
-The price is seven more datagrams per round, so machines with more than two nodes per core do not speculate. And when two sequencers fail within one write, the outage
+The price is seven more datagrams per round, so machines with more than two nodes per core do not speculate, and none does [at 1,400,000/s or more](where-the-time-goes.md#at-saturation). And when two sequencers fail within one write, the outage
 includes a reload of the stages.
 
 ## Options
@@ -61,3 +61,12 @@ The same rotation, on a quiet EPYC host (CPU wait 0.6 and 0.1 s), with three sec
 | Four, and a generator's tick of 12 us instead of 100 | 0.89 / 1.84 | |
 
 The optimum is flat. What a longer interval adds, it takes from the queues at the leader, the shared disk and the reply stage's sends.
+
+**A wrong first copy.** `ReplyMergingTest` showed that one wrong risk replica delayed all three reply replicas by two rounds if its copy arrived first everywhere: each dropped its own
+source's copy as redundant, and later had to request it. A source's copy now replaces a different one that is neither consumed nor endorsed.
+
+| Planted bug | Failed seeds of 8 in `LostSpeculationScenario` |
+|---|--:|
+| The reply stage does not wait for the commit | 6 |
+| It matches a commit by its index alone | 4 |
+| A sequencer does not withdraw a lost entry | 0: the two others outvote its stream |

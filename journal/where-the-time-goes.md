@@ -3,7 +3,21 @@
 The main job is 400,000 requests/s of standard traffic on `benchmarks/run-lan`, with a socket per gateway. Every answer was checked. All machines were 32-core
 AMD EPYC VMs with one disk, unless noted. [The previous tables](performance-29cae89c.md) precede encryption and [speculation](speculation.md).
 
-FINAL
+## Whole runs
+
+**The builds were not timed in turn,** so only the rotations inside one run compare. These are the runs with speculation at 400,000/s on hosts with a CPU wait of at most 4 s, in ms, from the first second.
+A rotation's figures include its worse variants. The previous build had a p50 of 1.09 to 1.34 and a p99 of 2.2 to 3.5 on 3 x 4, and 1.08 to 1.18 and 2.0 to 2.1 on 3 x 8.
+
+| Servers | Run | Seconds | p50 | p99 | First second's p99 |
+|---|---|--:|--:|--:|--:|
+| 3 x 8 | Rotation, before encryption | 38 | 1.04 | 2.5 | 2.4 |
+| | Rotation | 50 | 0.95 | 2.0 | 113 |
+| | Defaults, three loads on one cluster | 3, 2, 2 | 1.07, 0.94, 1.15 | 2.2, 1.8, 2.2 | 2.5, 2.0, 2.5 |
+| | Under `perf` with call stacks | 20 | 1.29 | 2.7 | 3.4 |
+| 3 x 4 | Rotation | 38 | 1.01 | 2.3 | 4.6 |
+| | Rotation | 42 | 1.20 | 2.7 | 4.1 |
+| | Traced | 17 | 1.17 | 3.0 | 27 |
+| | Under `perf` with call stacks, as the VM's first cluster | 2 | 2.35 | 21 | 22 |
 
 ## By phase
 
@@ -51,7 +65,7 @@ A collection before the generator's start, and a warm-up with separate sockets, 
 | The stages run during the log write | 3 x 8: p50 from 1.13 to 0.92 ms, p99 from 2.0 to 1.6 | [Speculation](speculation.md#options) |
 | A commit names each of its entries | Up to 0.35 ms in a burst, by the trace; not timed alone | [The same](speculation.md#afterwards) |
 | The index uses `Unsafe` instead of a `MemorySegment` | Order stage, both builds at once on two busy Xeon cores: 471 and 499 to 435 and 453 ns; with C1 819 to 721 | |
-SATROW
+| Speculation pauses from 1,400,000/s on | About a tenth of the highest rate on 3 x 8, in a noisy rotation | [Below](#at-saturation) |
 
 Fewer or more datagrams and rounds [gained nothing](speculation.md#afterwards). Neither did another core for the risk replica on 3 x 4. These are the median second's p50 / p99 in ms,
 of five seconds each, in one rotation on a quiet host:
@@ -63,6 +77,21 @@ of five seconds each, in one rotation on a quiet host:
 | The same, with workers and C2 in the idle class | 1.21 / 2.58 |
 | Only on the background core, with those in the idle class | 1.16 / 2.38 |
 
+## At saturation
+
+One run on 3 x 8, offered 3,000,000/s, with a CPU wait on the host of 9 s. A profile of its seconds 2 to 4, at 1,570,000/s, shows **the leader** as the only thread that never polled idly.
+It took 590 ns per request: 230 in the kernel, 110 in OpenSSL and 55 in array copies, and no other symbol had over 10. Order and risk polled for about 15%. All rings were still growing, which took
+each sequencer's allocator 40% of a core. Options then rotated every second, with these million requests per second:
+
+| Variant | Three seconds |
+|---|---|
+| Speculation | 1.91, 1.52, 2.01 |
+| **No speculation** | 2.10, 1.97, 1.95 |
+| Speculation, without encryption | 1.74, 1.91, 2.10 |
+| Speculation, without sealing a stage's large output once for all three receivers | 1.80, 1.85, 1.83 |
+
+The last row shows no gain of that sealing, so it was not kept, and neither was allocating several of a ring's chunks per job, which all rows had.
+
 ## What stands in the way
 
 | Target | What stands in the way |
@@ -70,4 +99,4 @@ of five seconds each, in one rotation on a quiet host:
 | p99 1 ms on 3 x 8, and p50 0.8 ms on 3 x 4 | The limit for the p99 is 0.9 ms on this disk. Three resources are 65 to 89% busy with fixed costs, and any longer interval that relieves them adds what it saves |
 | p99 1.5 ms on 3 x 4 | A burst of 1,600 requests passes order and risk one after the other, on one core |
 | 200 gateways within 3 ms | One traced run on 3 x 4 had a p50 of 3.3 and a p99 of 6.1 ms. Half passes before the stamp: the leader is saturated by datagrams, so each gateway sends one per round trip. The followers' statuses wait 0.6 ms behind those in its socket, and merged replies need the leader's machine too. Not built: a socket for the peers, and intake on the followers |
-SATLIMIT
+| 4,000,000/s, and 2,000,000/s within 3 ms | One leader thread receives, authenticates, decrypts, encrypts and sends every byte. Order and risk follow within 15%. A run at 2,000,000/s, still with speculation, decided 1,860,000/s and refused the rest |

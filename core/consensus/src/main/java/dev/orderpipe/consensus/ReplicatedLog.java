@@ -30,7 +30,10 @@ public interface ReplicatedLog extends Agent {
   /** Returns the index of the last entry in this member's log, committed or not. */
   long getLastIndex();
 
-  /** Sets whether a follower acknowledges entries on receipt, for the leader's {@link #readReplicated}. */
+  /**
+   * Sets whether a follower acknowledges entries on receipt, for the leader's {@link
+   * #readReplicated}.
+   */
   void setAcknowledgesReceipts(boolean acknowledgesReceipts);
 
   /**

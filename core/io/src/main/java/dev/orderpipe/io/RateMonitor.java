@@ -1,7 +1,8 @@
 package dev.orderpipe.io;
 
 /**
- * Detects a high request rate. The nodes of a partition see the same stream, so all detect it together.
+ * Detects a high request rate. The nodes of a partition see the same stream, so all detect it
+ * together.
  */
 public final class RateMonitor {
   static final long SAMPLE_INTERVAL_NS = 200_000_000;
@@ -10,7 +11,7 @@ public final class RateMonitor {
   private static final double NS_PER_SECOND = 1e9;
 
   private final long minHighRate;
- private long sampledSequence = Long.MAX_VALUE;
+  private long sampledSequence = Long.MAX_VALUE;
   private long sampleNs;
   private long highRateEndNs = Long.MIN_VALUE;
 

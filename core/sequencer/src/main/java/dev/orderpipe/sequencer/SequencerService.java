@@ -118,13 +118,8 @@ public final class SequencerService implements NodeService, LogListener {
             settings.roundIntervals(), settings.getWindowSize(), environment.getClock(), metrics);
     emitter =
         new Emitter(
-            link,
-            new CommitSender(transport),
-            
-            log,
-            monitor,
-            settings.getWindowSize(),
-            metrics);
+            link, new CommitSender(transport), log, monitor, settings.getWindowSize(), metrics);
+
     clients = new ClientEndpoint(self, log, committed, transport, environment);
     commits =
         new CommitHandler(committed, log, emitter, monitor, clients, migration, transport, metrics);

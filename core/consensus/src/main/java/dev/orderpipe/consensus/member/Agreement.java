@@ -111,7 +111,8 @@ final class Agreement implements MessageHandler, AutoCloseable {
     return workCount;
   }
 
-  void setAcknowledgesReceipts(boolean acknowledgesReceipts) { publisher.setAcknowledgesReceipts(acknowledgesReceipts);
+  void setAcknowledgesReceipts(boolean acknowledgesReceipts) {
+    publisher.setAcknowledgesReceipts(acknowledgesReceipts);
   }
 
   long getReplicatedIndex() {

@@ -161,7 +161,8 @@ public final class LogMember
   }
 
   @Override
-  public void setAcknowledgesReceipts(boolean acknowledgesReceipts) { agreement.setAcknowledgesReceipts(acknowledgesReceipts);
+  public void setAcknowledgesReceipts(boolean acknowledgesReceipts) {
+    agreement.setAcknowledgesReceipts(acknowledgesReceipts);
   }
 
   @Override

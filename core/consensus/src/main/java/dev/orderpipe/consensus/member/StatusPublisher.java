@@ -34,7 +34,8 @@ final class StatusPublisher {
   }
 
   /** Sets whether a follower sends its status for new entries, without waiting for their write. */
-  void setAcknowledgesReceipts(boolean acknowledgesReceipts) { this.acknowledgesReceipts = acknowledgesReceipts;
+  void setAcknowledgesReceipts(boolean acknowledgesReceipts) {
+    this.acknowledgesReceipts = acknowledgesReceipts;
   }
 
   /** Sends a status if one is due. {@code replaying}: the listener is far behind the log. */

@@ -28,7 +28,7 @@ public final class Emitter implements EntryHandler, Agent {
   private final LinkSender link;
   private final CommitSender commitSender;
   private final Speculator speculator;
-  
+
   private final StageProgress progress;
   private final ReplaySource source;
   private final FlowWindow replayWindow;
@@ -42,16 +42,15 @@ public final class Emitter implements EntryHandler, Agent {
   public Emitter(
       LinkSender link,
       CommitSender commitSender,
-      
       ReplicatedLog log,
       StageProgress progress,
       WindowSize window,
       Metrics metrics) {
     this.link = link;
     this.commitSender = commitSender;
-    
+
     speculator = new Speculator(link, log, metrics);
-    
+
     this.progress = progress;
     source = new ReplaySource(log, window.bytes());
     replayWindow = new FlowWindow(window.divideBy(REPLAY_WINDOW_DIVISOR));

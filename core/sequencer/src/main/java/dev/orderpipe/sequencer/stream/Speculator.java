@@ -1,9 +1,9 @@
 package dev.orderpipe.sequencer.stream;
 
-import dev.orderpipe.io.RateMonitor;
 import dev.orderpipe.consensus.EntryHandler;
 import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.io.Metrics;
+import dev.orderpipe.io.RateMonitor;
 import dev.orderpipe.multicast.BatchOrigin;
 import dev.orderpipe.multicast.LinkSender;
 import dev.orderpipe.protocol.Buffer;
@@ -28,12 +28,12 @@ final class Speculator implements EntryHandler {
   private final BatchReader reader = new BatchReader();
   private final BatchOrigin origin = new BatchOrigin();
   private final RateMonitor rateMonitor = new RateMonitor(MIN_PAUSING_RATE);
- private final LinkSender link;
+  private final LinkSender link;
   private final ReplicatedLog log;
   private final AtomicLong withdrawnCount;
 
   private boolean isActive;
- private long commitIndex;
+  private long commitIndex;
   private long commitDigest;
 
   /** The newest entry that was emitted and is not committed, or {@code NONE}. */

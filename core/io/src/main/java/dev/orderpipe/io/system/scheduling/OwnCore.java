@@ -2,8 +2,8 @@ package dev.orderpipe.io.system.scheduling;
 
 import static dev.orderpipe.io.system.scheduling.ThreadAffinity.CURRENT_THREAD;
 
-import dev.orderpipe.io.RateMonitor;
 import dev.orderpipe.io.Environment.Priority;
+import dev.orderpipe.io.RateMonitor;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;

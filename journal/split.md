@@ -68,11 +68,12 @@ is code that runs for the first time. On one-core servers at 20,000/s, on a busy
 | The risk stage begins its sweep | 25-45 ms cold, 1 ms after `SweepWarmUp` |
 
 `SplitWarmUp` and `SweepWarmUp` run the commit on scratch state beforehand. **Running the node's whole warm-up for 4 s before the child's first checkpoint
-made it worse:** 123-248 ms in 8 splits, against 73-122 ms in 4 without it. The cause was not found, and it was removed.
+did not help,** and was removed: 123-248 ms in 8 splits onto new servers, against 73-143 ms in 7 without it.
 
 **The goal of 100 ms is missed on one-core servers.** `benchmarks/run-split 12 1 RATE SECONDS 8` ran on commit 13de64f5, on a busy host. From the fourth split on, a child starts
 on servers that already serve a partition. No split refused a request.
 
 | Requests/s | Longest delay before, ms | Longest delay of each split, ms | Duration of a split |
 |--:|--:|---|---|
+| 5,000 | 19 | 203, 111, 116, 145, 154, 294, 180. All 975,000 answers matched the model | 15-20 s |
 | 20,000 | 19 | 143, 79, 121, 252, 171; then the load's 150 s had ended, without a verdict | 19-31 s |

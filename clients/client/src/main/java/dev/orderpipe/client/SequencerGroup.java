@@ -71,6 +71,9 @@ final class SequencerGroup {
   /** The followers were not sent the last probe, so the leader answers for them. */
   private boolean isProbingOnlyLeader;
 
+  /** The member in {@code leaderSlot} last reported an earlier view, as a reverted log does. */
+  private boolean hasEarlierView;
+
   /** Cached, because each request reads it. */
   private boolean available;
 
@@ -98,6 +101,7 @@ final class SequencerGroup {
     } else {
       availableFlags[senderSlot] = false;
     }
+    hasEarlierView = senderSlot == leaderSlot ? status.view() < view : hasEarlierView;
     if (status.view() > view) {
       view = status.view();
       leaderSlot = NO_LEADER;
@@ -155,7 +159,8 @@ final class SequencerGroup {
 
   /** {@code isKeepAlive} is whether the probe has nothing to repair or report. */
   void recordProbe(boolean isKeepAlive, long nowNs) {
-    isProbingOnlyLeader = isKeepAlive && targetSlot == leaderSlot && availableFlags[leaderSlot];
+    isProbingOnlyLeader =
+        isKeepAlive && !hasEarlierView && targetSlot == leaderSlot && availableFlags[leaderSlot];
     for (Silence silence : memberSilences) {
       isProbingOnlyLeader &= silence.outstandingCount == 0;
     }

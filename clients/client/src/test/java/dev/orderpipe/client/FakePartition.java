@@ -222,6 +222,10 @@ final class FakePartition {
             Admission.OPEN);
   }
 
+  void revertToFirstView() {
+    view = 0;
+  }
+
   void electNextLeader() {
     view++;
   }

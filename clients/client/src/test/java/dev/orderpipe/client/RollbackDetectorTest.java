@@ -36,6 +36,17 @@ class RollbackDetectorTest {
   }
 
   @Test
+  void stopsWhileIdleWhenTheShorterLogHasAnEarlierView() {
+    partition.electNextLeader();
+    simulation.runFor(Duration.ofSeconds(10));
+    partition.records.removeLast();
+    partition.revertToFirstView();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(client.gateway.hasLostDecisions()).isTrue();
+  }
+
+  @Test
   void toleratesShortLogOfUnavailablePartition() {
     partition.available = false;
 

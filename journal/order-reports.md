@@ -20,6 +20,21 @@ day or a kill switch closes or recalls. A gateway cannot know that setting once 
 **The filter.** A fill names an account, not a client, and a client's permission is often `*`. So a Bloom filter has the clients' hashes and
 the accounts that have their orders, and a matching order adds its account on the server. A filter by order would be exact, but is too large to send with each request.
 
+## The sequencers' cost
+
+    benchmarks/run-lan 3 4 'benchmarks/run-reports $CLUSTER 400000 8 0 20 200'
+
+The requests' p99 in ms, of every run. The readers share the load's four cores, and the machine's other cores were busy.
+
+| Scan | No reader | 20 readers | 200 readers |
+|---|---|---|---|
+| One per gateway | 2.9, 2.8, 2.7 | 7.4 | 479 |
+| One for all up-to-date gateways | 2.7 | 7.5, 3.4, 10.8 | 248, 62, 225 |
+| **And a second for those that lag** | 8.7 | 4.2, 3.7 | 5.8 |
+
+With one shared scan, 200 readers fell behind at their start. Each then scanned by itself, which saturated the sequencer's background core, so they got
+33,000 of 400,000 records a second and never caught up. Backfills, and gateways more than 8,000,000 records behind, still scan by themselves.
+
 ## What is stored
 
 One ring of events in a mapped file. Each event has its order's whole state, so there is no snapshot: an index of names is rebuilt by one

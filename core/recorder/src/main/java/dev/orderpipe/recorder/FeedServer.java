@@ -21,6 +21,7 @@ import dev.orderpipe.recorder.store.RecordStore;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Objects;
 import java.util.WeakHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -55,11 +56,14 @@ final class FeedServer implements Network.BulkHandler {
 
   private static final int MAX_WAITING_GATEWAYS = 112;
 
+  /** A gateway that is further behind would delay the up-to-date ones. */
+  private static final int MAX_RING_BACKLOG = 32_768;
+
   /**
-   * A gateway that is further behind scans by itself, so that it does not delay the others. This is
-   * about the ring's history, because many gateways that each scan by themselves cannot catch up.
+   * Gateways up to so far behind share a second scan, because many separate scans saturate a core
+   * and never catch up. One that is further behind scans by itself.
    */
-  private static final int MAX_SHARED_BACKLOG = 262_144;
+  private static final int MAX_SHARED_BACKLOG = 1 << 23;
 
   /** An answer starts at {@code firstSequence}, and ends once it reaches one of the other two. */
   private record Extent(long firstSequence, long lastSequence, int minBytes) {}
@@ -88,7 +92,9 @@ final class FeedServer implements Network.BulkHandler {
   private final EntryRing ring;
   private final FeedProgress progress;
   private final StreamSender streams;
-  private final GatewayStreams gatewayStreams;
+  private final GatewayStreams liveGateways;
+  private final GatewayStreams laggingGateways;
+  private final SubscriberTable.Subscriber laggingReader = new SubscriberTable.Subscriber();
 
   /**
    * A {@code ThreadLocal} would keep this server alive as long as any thread that it has served.
@@ -105,7 +111,9 @@ final class FeedServer implements Network.BulkHandler {
     this.ring = ring;
     this.streams = streams;
     environment = context.environment();
-    gatewayStreams = new GatewayStreams(ring, progress, environment.getClock(), context.disk());
+    Clock clock = environment.getClock();
+    liveGateways = new GatewayStreams(ring, this::readRing, progress, clock, context.disk());
+    laggingGateways = new GatewayStreams(ring, this::readBacklog, progress, clock, context.disk());
     tickets = new TicketTable(environment.getRandom().nextLong());
     slots = context.transport().getSlotChannel();
     AtomicLong sentBytes = environment.getMetrics().register("feed_sent_bytes_total");
@@ -224,18 +232,26 @@ final class FeedServer implements Network.BulkHandler {
         gateways.admitSubscriber(
             request.subscriberId(), maxWaitMs > 0, /* isRedundant= */ false, arrivalNs);
     MessageSink sink = response.getInterimSink();
-    if (sink != null
-        && maxWaitMs > 0
-        && getLastSequence(files) - request.sequence() < MAX_SHARED_BACKLOG) {
-      Scratch own = getScratch();
-      gatewayStreams.serveStream(
-          new GatewayStreams.Stream(scan, sink, own.encoder, own.interimMessage, maxWaitMs));
-    }
+    long backlog = getLastSequence(files) - request.sequence();
+    boolean isLagging = backlog >= MAX_RING_BACKLOG;
+    Scratch own = getScratch();
+    boolean wasStreamed =
+        sink != null
+            && maxWaitMs > 0
+            && backlog < MAX_SHARED_BACKLOG
+            && (!isLagging || request.sequence() <= ring.getLastSequence())
+            && (isLagging ? laggingGateways : liveGateways)
+                .tryServeStream(
+                    new GatewayStreams.Stream(
+                        scan, sink, own.encoder, own.interimMessage, maxWaitMs));
+    // A lagging stream makes no progress while the shared scan is still behind it.
+    boolean awaitsScan = wasStreamed && isLagging && !scan.hasOtherHistory();
     encodeResponse(
         files,
         scan.getFirstUnsentSequence(),
         body -> {
           if (scan.getNextSequence() == scan.getFirstUnsentSequence()
+              && !awaitsScan
               && !tryScanEntries(files, scan, gateway)) {
             return scan.hasOtherHistory() ? FetchStatus.OTHER_HISTORY : FetchStatus.ABSENT;
           }
@@ -245,6 +261,31 @@ final class FeedServer implements Network.BulkHandler {
         /* namesNextGap= */ maxWaitMs == 0,
         arrivalNs,
         response);
+  }
+
+  private @Nullable BlockCursor readRing(long sequence, long lastSequence) {
+    Scratch scratch = getScratch();
+    BulkMessage entries = scratch.scannedEntries;
+    entries.clear();
+    long number = ring.findEntry(sequence);
+    return number == EntryRing.NOT_FOUND
+            || ring.getFirstSequence(number) > sequence
+            || ring.copyEntries(number, lastSequence, GatewayStreams.SCAN_BYTES, entries) == 0
+        ? null
+        : scratch.cursor.wrapEntries(entries);
+  }
+
+  private @Nullable BlockCursor readBacklog(long sequence, long lastSequence) throws IOException {
+    BlockCursor entries = readRing(sequence, lastSequence);
+    if (entries != null) {
+      return entries;
+    }
+    BulkMessage blocks = getScratch().scannedEntries;
+    blocks.clear();
+    Extent extent = new Extent(sequence, Long.MAX_VALUE, GatewayStreams.SCAN_BYTES);
+    return copyFromFile(Objects.requireNonNull(store), extent, laggingReader, blocks)
+        ? getScratch().cursor.wrap(blocks)
+        : null;
   }
 
   private boolean tryScanEntries(

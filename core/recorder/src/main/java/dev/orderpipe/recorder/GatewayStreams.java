@@ -12,10 +12,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Streams their matches to the gateways that are up to date. One of their connections' threads at a
- * time is the <i>driver</i>, which scans the ring once for all, while the others wait. It polls,
+ * Streams their matches to gateways at similar positions. One of their connections' threads at a
+ * time is the <i>driver</i>, which scans the entries once for all, while the others wait. It polls,
  * because waking it would take the polling thread's time. See journal/order-reports.md.
  */
 final class GatewayStreams {
@@ -30,10 +31,16 @@ final class GatewayStreams {
   /** A gateway without matches learns its position so often. */
   private static final long POSITION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private static final int SCAN_BYTES = 64 << 10;
+  static final int SCAN_BYTES = 64 << 10;
 
   /** The matches of one round must fit a message. */
-  private static final int MAX_SCANS_PER_ROUND = 8;
+  private static final int MAX_SCANS_PER_ROUND = 4;
+
+  /** Only the driver calls it. */
+  interface EntrySource {
+    /** Returns about {@link #SCAN_BYTES} from {@code sequence} on, or null if it lacks that one. */
+    @Nullable BlockCursor readEntries(long sequence, long lastSequence) throws IOException;
+  }
 
   /** One request's interim answers. {@code message} must outlast the handler of {@code sink}. */
   static final class Stream {
@@ -45,6 +52,7 @@ final class GatewayStreams {
     private final long idleTimeoutNs;
     private long startNs;
     private long sendNs;
+    private boolean lacksEntry;
     private volatile boolean isEnded;
 
     Stream(
@@ -62,6 +70,7 @@ final class GatewayStreams {
   }
 
   private final EntryRing ring;
+  private final EntrySource source;
   private final FeedProgress progress;
   private final Clock clock;
   private final Disk disk;
@@ -72,21 +81,24 @@ final class GatewayStreams {
 
   // These belong to the driver.
   private final List<Stream> streams = new ArrayList<>();
-  private final BulkMessage entries = new BulkMessage();
-  private final BlockCursor cursor = new BlockCursor();
   private final RecordKeys keys = new RecordKeys();
   private FilterScan[] scans = {};
 
   /** {@code disk} only provides the pauses. */
-  GatewayStreams(EntryRing ring, FeedProgress progress, Clock clock, Disk disk) {
+  GatewayStreams(
+      EntryRing ring, EntrySource source, FeedProgress progress, Clock clock, Disk disk) {
     this.ring = ring;
+    this.source = source;
     this.progress = progress;
     this.clock = clock;
     this.disk = disk;
   }
 
-  /** Returns when {@code stream} has ended. Its scan may have unsent matches. */
-  void serveStream(Stream stream) throws IOException {
+  /**
+   * Returns when {@code stream} has ended, and false if the source lacks its next entry. Its scan
+   * may have unsent matches.
+   */
+  boolean tryServeStream(Stream stream) throws IOException {
     stream.startNs = clock.getMonotonicNs();
     stream.sendNs = stream.startNs;
     boolean isDriver;
@@ -107,6 +119,7 @@ final class GatewayStreams {
         appointDriver(stream);
       }
     }
+    return !stream.lacksEntry;
   }
 
   private synchronized void appointDriver(Stream endedStream) {
@@ -132,8 +145,8 @@ final class GatewayStreams {
     long nowNs = clock.getMonotonicNs();
     for (int index = streams.size() - 1; index >= 0; index--) {
       Stream stream = streams.get(index);
-      if (stream.scan.getNextSequence() <= missingSequence
-          || !trySendMatches(stream, lastSequence, nowNs)) {
+      stream.lacksEntry = stream.scan.getNextSequence() <= missingSequence;
+      if (stream.lacksEntry || !trySendMatches(stream, lastSequence, nowNs)) {
         streams.remove(index);
         scans = listScans();
         stream.isEnded = true;
@@ -145,21 +158,18 @@ final class GatewayStreams {
     }
   }
 
-  /** Returns 0, or the sequence number of a scan that the ring no longer has. */
+  /** Returns 0, or the sequence number of a scan that the source lacks. */
   private long scanThrough(long lastSequence) throws IOException {
     for (int scanCount = 0; scanCount < MAX_SCANS_PER_ROUND; scanCount++) {
       long sequence = findOldestSequence();
       if (sequence > lastSequence) {
         return 0;
       }
-      long number = ring.findEntry(sequence);
-      entries.clear();
-      if (number == EntryRing.NOT_FOUND
-          || ring.getFirstSequence(number) > sequence
-          || ring.copyEntries(number, lastSequence, SCAN_BYTES, entries) == 0) {
+      BlockCursor entries = source.readEntries(sequence, lastSequence);
+      if (entries == null) {
         return sequence;
       }
-      FilterScan.scanEntries(cursor.wrapEntries(entries), keys, scans);
+      FilterScan.scanEntries(entries, keys, scans);
     }
     return 0;
   }

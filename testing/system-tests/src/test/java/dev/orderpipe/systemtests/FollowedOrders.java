@@ -41,8 +41,9 @@ final class FollowedOrders implements AutoCloseable {
     fillCount++;
     for (Map.Entry<Integer, String> order : daysByAccount.entrySet()) {
       String fill =
-          "{'account':%d,'id':'F%d','order_id':'A','order_day':%s,'quantity':1,'price':1}";
-      venue.postJson("/v1/fills", fill.formatted(order.getKey(), fillCount, order.getValue()), 200);
+          "{'account':%d,'id':'F%d','order_id':'A','order_day':%s,'quantity':1,'price':1}"
+              .formatted(order.getKey(), fillCount, order.getValue());
+      venue.postJson("/v1/fills", fill, 200);
       assertFields(engine.awaitReport(), "1=" + order.getKey(), "150=F", "14=" + fillCount);
     }
   }

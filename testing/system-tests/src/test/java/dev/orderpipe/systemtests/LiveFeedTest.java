@@ -117,17 +117,20 @@ class LiveFeedTest {
     }
   }
 
-  /** The backlog's matches exceed one message. Only a request that waits uses the shared scan. */
+  /**
+   * The backlog exceeds the ring, and its matches one message. Only a request that waits uses the
+   * shared scan.
+   */
   @Test
   void theSharedScanServesAGatewaysBacklog(@TempDir Path directory) throws Exception {
     fixture = new ClusterFixture(directory);
     fixture.initializeCluster("--test");
     startNodes();
-    fixture.runCommand("bench", "--rate=20000", "--seconds=4", "--warmup=0").assertExitCode(0);
+    fixture.runCommand("bench", "--rate=40000", "--seconds=7", "--warmup=0").assertExitCode(0);
     ClusterAccess access = ClusterAccess.readGateway(fixture.openCluster().directory().path(), 1);
 
     assertThat(readMatchedSequences(access, /* maxWaitMs= */ 100))
-        .hasSizeGreaterThan(50_000)
+        .hasSizeGreaterThan(200_000)
         .isEqualTo(readMatchedSequences(access, /* maxWaitMs= */ 0));
   }
 

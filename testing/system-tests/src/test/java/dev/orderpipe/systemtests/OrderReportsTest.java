@@ -71,6 +71,7 @@ class OrderReportsTest {
     Credentials observer =
         fixture.addClient("copy-" + account, "--accounts=" + account, "--drop-copy");
     GatewayProcess gateway = fixture.startGateway(account);
+    Map<String, List<String>> expected;
     try (AuditedVenue venue = new AuditedVenue(cluster, VENUE_GATEWAY_ID, account);
         FixTestClient engine =
             new FixTestClient(gateway, client, version, "").includeUnsolicitedReports();
@@ -94,7 +95,7 @@ class OrderReportsTest {
       venue.awaitOrders(ROUND_COUNT * ORDERS_PER_ROUND);
       engine.requestStatusLater(account, "last");
       List<Message> reports = readUntilStatus(engine, new ArrayList<>());
-      Map<String, List<String>> expected = venue.cancelAllAndListChanges();
+      expected = venue.cancelAllAndListChanges();
       int changeCount = expected.values().stream().mapToInt(List::size).sum();
 
       engine.requestStatusLater(account, "last");
@@ -114,10 +115,8 @@ class OrderReportsTest {
               "change",
               changeCount - events.size()));
       assertThat(groupStreamedChanges(events)).isEqualTo(expected);
-      engine.close();
-      checkMassStatus(
-          fixture.startGateway(account + 1), client, version, expected, expected.size());
     }
+    checkMassStatus(fixture.startGateway(account + 1), client, version, expected, expected.size());
   }
 
   @Test

@@ -87,11 +87,14 @@ public final class OrderEvent {
   public int gatewayId;
   public int requestDay;
 
-  /** The ID of a fill or a bust, or the name that a replace has superseded. */
+  /** The ID of a fill, a bust or a superseded cancel, or the name before a replace. */
   public final TextField detailId = new TextField();
 
   /** The day of that name. */
   int detailDay;
+
+  /** The client of a pending cancel whose order a second cancel has closed, or 0. */
+  public long supersededClientHash;
 
   public long lastQuantity;
   public long lastPrice;
@@ -183,7 +186,8 @@ public final class OrderEvent {
   /** Returns whether a client other than the order's has a cancel or a replace in this event. */
   boolean hasOtherRequester() {
     return (cancelClientHash != 0 && cancelClientHash != clientHash)
-        || (replaceClientHash != 0 && replaceClientHash != clientHash);
+        || (replaceClientHash != 0 && replaceClientHash != clientHash)
+        || (supersededClientHash != 0 && supersededClientHash != clientHash);
   }
 
   /** Returns whether this event ends a replace's request, so that some ID is no longer a name. */
@@ -215,6 +219,7 @@ public final class OrderEvent {
     change = OrderChange.NONE;
     detailId.useStorage(0);
     detailDay = 0;
+    supersededClientHash = 0;
     lastQuantity = 0;
     lastPrice = 0;
     bustedPartition = 0;
@@ -245,6 +250,7 @@ public final class OrderEvent {
         .putNumber(lastQuantity)
         .putNumber(lastPrice);
     output.putNumber(bustedPartition).putNumber(bustedSequence).putNumber(previousOffset);
+    output.putNumber(supersededClientHash);
   }
 
   void decodeFields(FieldCodec input) {
@@ -288,5 +294,6 @@ public final class OrderEvent {
     bustedPartition = input.readInt();
     bustedSequence = input.readNumber();
     previousOffset = input.readNumber();
+    supersededClientHash = input.readNumber();
   }
 }

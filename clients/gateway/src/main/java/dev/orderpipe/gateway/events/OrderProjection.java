@@ -152,6 +152,9 @@ final class OrderProjection {
     boolean isPending = reason == Reason.PENDING;
     switch (type) {
       case CANCEL -> {
+        // After venue confirmation is disabled, a second cancel closes the order.
+        OrderEvent.copyText(order.cancelId, order.detailId);
+        order.supersededClientHash = order.cancelClientHash;
         OrderEvent.copyText(request.decodeId(), order.cancelId);
         order.cancelClientHash = request.getClientHash();
         if (isPending) {

@@ -94,6 +94,7 @@ public final class Subscription implements OrderViewer {
     return isAfterStart(event.partition, event.sequence)
         && (coversOrder(event.clientHash, event.account)
             || event.answersRequestOf(clientHash)
+            || event.supersededClientHash == clientHash
             || (event.cancelClientHash == clientHash && !event.isCancelPending())
             || (event.replaceClientHash == clientHash && !event.isReplacePending()));
   }

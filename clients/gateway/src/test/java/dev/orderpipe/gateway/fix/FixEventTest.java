@@ -153,6 +153,18 @@ class FixEventTest {
   }
 
   @Test
+  void aPendingCancelEndsWhenASecondCancelClosesItsOrder() throws IOException {
+    placeOrder();
+    feed.applyRequest(createCancel("desk-a"), Reason.PENDING, 2);
+    accept(new Request().setCancel(1, "C2", "A").setClient("desk-a").setTradingDay(TODAY));
+
+    connection.expectMessage("150=6", "11=C");
+    connection.expectMessage("150=4", "11=C2");
+    connection.expectMessage("35=9", "11=C", "41=A", "39=4", "434=1", "102=0");
+    connection.expectNoMessage();
+  }
+
+  @Test
   void aRequestForAnothersOrderGetsOnlyItsOwnReports() throws IOException {
     logOnDropCopy();
     placeOrder();

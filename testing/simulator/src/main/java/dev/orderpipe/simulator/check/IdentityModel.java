@@ -48,7 +48,8 @@ final class IdentityModel {
           Reason.DAY_REQUIRED,
           Reason.DAY_CLOSED,
           Reason.ORDER_DAY_REQUIRED,
-          Reason.POSSIBLE_DUPLICATE);
+          Reason.POSSIBLE_DUPLICATE,
+          Reason.REQUEST_EXPIRED);
 
   private static final int UNDATED_RESERVE_DIVISOR = 16;
 
@@ -239,6 +240,9 @@ final class IdentityModel {
           return Reason.POSSIBLE_DUPLICATE;
         }
       }
+    }
+    if (request.isExpired()) {
+      return Reason.REQUEST_EXPIRED;
     }
     return request.type() == RecordType.ORDER
             && RequestVariants.getTimeInForce(request.variant()) != TimeInForce.GTC

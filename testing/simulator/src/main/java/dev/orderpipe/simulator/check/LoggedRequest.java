@@ -19,7 +19,8 @@ record LoggedRequest(
     long priceOrAmount,
     int variant,
     String client,
-    boolean isPossibleResend) {
+    boolean isPossibleResend,
+    boolean isExpired) {
   static final int UNDATED = 0;
 
   static LoggedRequest copyOf(long sequence, RequestReader request) {
@@ -37,7 +38,8 @@ record LoggedRequest(
         request.getPriceOrAmount(),
         request.getVariant(),
         request.getClient(),
-        request.isPossibleResend());
+        request.isPossibleResend(),
+        request.isExpired());
   }
 
   /** A client, and a cancel's symbol and side, are compared only if both requests have them. */

@@ -227,6 +227,10 @@ public final class DifferentialRun implements Agent {
   private void appendRequest() {
     Request request = requests.drawRequest(_ -> new RequestDraws.Partition(0, checker, epochDay));
     boolean needsOperator = request.getType().getSender() == RecordType.Sender.OPERATOR;
+    if ((request.getType() == RecordType.ORDER || request.getType() == RecordType.REPLACE)
+        && random.nextInt(100) == 0) {
+      request.setExpired();
+    }
     beginRun(needsOperator ? Sessions.FIRST_OPERATOR : random.nextInt(1, GATEWAY_COUNT + 1));
     request.appendTo(batch);
   }

@@ -78,7 +78,8 @@ class IdentityModelTest {
             1,
             0,
             "",
-            isResend),
+            isResend,
+            /* isExpired= */ false),
         new IdentityModel.Reply(reason, originalSequence));
   }
 }

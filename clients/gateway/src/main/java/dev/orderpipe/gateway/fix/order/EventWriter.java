@@ -74,10 +74,13 @@ final class EventWriter {
     }
     // A request that was pending gets its final report, also if its order has closed first.
     if (hasOwnCancel && !event.isCancelPending() && change != OrderChange.CANCELLED) {
-      sendCancelReject(event, /* isReplace= */ false, route, output);
+      sendCancelReject(event, event.cancelId, /* isReplace= */ false, route, output);
+    }
+    if (event.supersededClientHash == viewer.getClientHash()) {
+      sendCancelReject(event, event.detailId, /* isReplace= */ false, route, output);
     }
     if (hasOwnReplace && !event.isReplacePending() && change != OrderChange.REPLACED) {
-      sendCancelReject(event, /* isReplace= */ true, route, output);
+      sendCancelReject(event, event.pendingReplaceId, /* isReplace= */ true, route, output);
     }
   }
 
@@ -195,12 +198,12 @@ final class EventWriter {
   }
 
   private void sendCancelReject(
-      OrderEvent event, boolean isReplace, ReplyRoute route, SessionOutput output) {
+      OrderEvent event, TextField id, boolean isReplace, ReplyRoute route, SessionOutput output) {
     boolean isRejectedByVenue =
         event.change == (isReplace ? OrderChange.REPLACE_REJECTED : OrderChange.CANCEL_REJECTED);
     MessageWriter reject = output.beginReport(FIX44MsgTypes.OrderCancelReject, route);
     addOrderIds(reject, event, null);
-    addClOrdIds(reject, isReplace ? event.pendingReplaceId : event.cancelId, event.getCurrentId());
+    addClOrdIds(reject, id, event.getCurrentId());
     reject.addCharacter(FIX44Tags.OrdStatus, getOrderStatus(event));
     reject.addCharacter(
         FIX44Tags.CxlRejResponseTo,

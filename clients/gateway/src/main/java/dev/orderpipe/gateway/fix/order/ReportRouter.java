@@ -239,6 +239,11 @@ final class ReportRouter implements Agent, OrderViewer {
         && event.replaceClientHash != event.cancelClientHash) {
       offerToClient(event.replaceClientHash, event);
     }
+    if (event.supersededClientHash != event.clientHash
+        && event.supersededClientHash != event.cancelClientHash
+        && event.supersededClientHash != event.replaceClientHash) {
+      offerToClient(event.supersededClientHash, event);
+    }
     for (int index = 0; index < dropCopies.size(); index++) {
       dropCopies.get(index).offerEvent(event, cursor.getEventOffset());
     }

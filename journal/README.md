@@ -5,11 +5,13 @@ Each file records one decision, with the options tried and their numbers. A late
 - [A batch always fits one datagram](batch-per-datagram.md)
 - [A broker's requests through FIX, HTTP, the audit and the router](broker-interfaces.md)
 - [A broker's rules in the risk stage](broker-rules.md)
+- [A broker's state in one partition](large-state.md)
 - [A core for each node of a small server](own-core.md)
 - [A leader that is slow but alive](slow-leader.md)
 - [A rejoin at peak load, with a late day's state](rejoin-at-peak.md)
 - [A request's key is a function of its bytes](request-identity-by-date.md)
 - [A sequencer that is reverted together with its proof](reverted-sequencer.md)
+- [A split clones a partition, and both logs fork at one record](split.md)
 - [A standby site is a whole partition that copies the log](standby-learners.md)
 - [Account names and six decimals in one `long`](names-and-fractions.md)
 - [Admission under overload](admission.md)
@@ -22,12 +24,14 @@ Each file records one decision, with the options tried and their numbers. A late
 - [Bounding the gateway's memory](gateway-overload.md)
 - [Charging file reads to their session](read-charging.md)
 - [Checking the identity rule](checkers-identity-rule.md)
+- [Clients follow a split one edge at a time](split-routing.md)
 - [Clients, undated requests and the record format](request-identity.md)
 - [Compilation and start-up in a restart](restart-compilation.md)
 - [Compression between machines](compression.md)
 - [Copying the log over a long, lossy link](standby-link.md)
 - [Dates from logged boundaries](dates.md)
 - [Do the regression tests detect the faults of `4346c72`?](regression-tests.md)
+- [Encrypting all traffic](encryption.md)
 - [End-to-end latency: roofline, attempts and what remains](latency.md)
 - [FIX and HTTP front ends](front-ends.md)
 - [Failover on one-core machines](one-core-failover.md)
@@ -41,6 +45,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [Finding and closing open orders](open-orders.md)
 - [Fuzzing](fuzzing.md)
 - [Gateway traffic: requests and replies](reply-path.md)
+- [Gateways project their clients' orders from a filtered feed](order-reports.md)
 - [How background writers share the disk with the log](background-sync-interval.md)
 - [How the log is written](log-storage.md)
 - [Huge pages and inlining in the stages](huge-pages.md)
@@ -48,7 +53,9 @@ Each file records one decision, with the options tried and their numbers. A late
 - [JVM options and warm-up](jvm-options.md)
 - [Keeping heap commits off the polling threads](heap-commits.md)
 - [Keeping tools from harming a live cluster](live-cluster-guards.md)
+- [Large request files and exports](bulk-files.md)
 - [Limits that follow the memory](memory-limits.md)
+- [Lists of open orders read ranges concurrently](order-lists.md)
 - [Memory and latency over a long run, and idle memory](soak.md)
 - [Module layout](module-layout.md)
 - [Monitor, audit and log archive](operator-tools.md)
@@ -69,6 +76,8 @@ Each file records one decision, with the options tried and their numbers. A late
 - [Recovery of stage replicas](replica-recovery.md)
 - [Removing the stalls of log writes](disk-stalls.md)
 - [Replicas take turns at background work](background-turns.md)
+- [Revoking and rotating keys](key-management.md)
+- [Running the stages during the log write](speculation.md)
 - [Runs on 32 cores](performance-runs.md)
 - [SBE codecs on our own buffer class](codecs.md)
 - [Scaling out: datagrams, skew and the slowest leader](scale-out.md)
@@ -93,6 +102,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [The link between groups](link-protocol.md)
 - [The live path of the feed](live-feed.md)
 - [The load generator and the checker](load-generator.md)
+- [The main job on separate machines](separate-machines.md)
 - [The model of the trading rules](trading-model.md)
 - [The order stage, a batch at a time](order-stage-batches.md)
 - [The pace of the rounds](round-pacing.md)
@@ -101,7 +111,10 @@ Each file records one decision, with the options tried and their numbers. A late
 - [The request index](request-index.md)
 - [The restart of a sequencer](sequencer-restart.md)
 - [The risk and reply stages, a batch at a time](risk-stage-batches.md)
+- [The risk stage after a split](split-sweep.md)
 - [The risk stage's tables](risk-tables.md)
+- [The risk stage: misses in one loop, and one path for all orders](risk-stage-loads.md)
+- [The risk tables outside the Java heap](off-heap-tables.md)
 - [The strict schedule on 100 machines](fleet-failover.md)
 - [The time of a restart under load](restart-time.md)
 - [Tracing the slow seconds](slow-seconds.md)
@@ -112,6 +125,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [What a backup holds](backup.md)
 - [Where the time goes in 0.4.0](where-the-time-goes.md)
 - [Where the time went at `078302f7`](performance-078302f7.md)
+- [Where the time went at `29cae89c`](performance-29cae89c.md)
 
 ## Bugs
 
@@ -266,6 +280,7 @@ Each file records one decision, with the options tried and their numbers. A late
 - [Two full sequencer disks stop cancels](bug-two-full-disks.md)
 - [Two sequencers could both lack the log for a rewind](bug-skipped-fallback-log.md)
 - [Unwritable or lagging audit records lost rows](bug-audit-lagging-records.md)
+- [Venue events that found the wrong order, or none](bug-venue-event-names.md)
 - [`audit --trading-day --from` omitted replayed rows](bug-audit-unknown-day.md)
 - [`audit_complete` stayed 1 on a stalled or isolated sequencer](bug-audit-complete-metric.md)
 - [`audit` exported lost rows that a gap separated from the record](bug-audit-unproved-history.md)

@@ -118,6 +118,26 @@ class FixEventTest {
     connection.expectNoMessage();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAnswerWaitsForTheFeedAfterAPause(boolean isAnsweredBeforePause) throws IOException {
+    placeOrder();
+    connection.sendMessage('F', 3, CANCEL);
+    if (isAnsweredBeforePause) {
+      pipeline.answerAt(9, Reason.OK, /* wasOrderUnchanged= */ false);
+    }
+    fixture.pauseProcess(OrderEvents.SILENCE_TIMEOUT.plusSeconds(2));
+    if (!isAnsweredBeforePause) {
+      pipeline.answerAt(9, Reason.OK, /* wasOrderUnchanged= */ false);
+    }
+    fixture.advanceTime(Duration.ofSeconds(1), connection);
+    accept(createTrade(RecordType.FILL, "F", "4", "2"));
+    applyOwn(createCancel("desk-a"), Reason.OK);
+
+    connection.expectMessage("150=F");
+    connection.expectMessage("150=4", "11=C", "14=4");
+  }
+
   @Test
   void anAnswerWaitsNoLongerThanTheFeedsTimeout() throws IOException {
     placeOrder();

@@ -149,6 +149,11 @@ final class FixFixture implements Clock {
     }
   }
 
+  void pauseProcess(Duration duration) {
+    elapsedNs += duration.toNanos();
+    runApplication();
+  }
+
   private SessionStore openStore(String name) {
     ByteBuffer bytes =
         storeBytesByClient.computeIfAbsent(name, _ -> ByteBuffer.allocate(storeBytes));

@@ -125,7 +125,7 @@ final class ClientReports {
     if (heldExchanges.isEmpty() && !mustWait(exchange)) {
       sendAnswer(exchange);
     } else {
-      exchange.holdDeadlineNs = router.getNowNs() + MAX_HOLD_NS;
+      exchange.holdDeadlineNs = router.getRunningNs() + MAX_HOLD_NS;
       heldExchanges.add(exchange);
       router.addHoldingClient(this);
     }
@@ -237,8 +237,7 @@ final class ClientReports {
             && (hasHistory() || router.getNowNs() >= historyDeadlineNs);
     return isApplied
         ? laggingCursor != null
-        : router.getNowNs() < exchange.holdDeadlineNs
-            && router.events.isFeedAvailable(answer.lastPartition, router.getNowNs());
+        : router.getRunningNs() < exchange.holdDeadlineNs && router.mayAwaitFeed(answer.lastPartition);
   }
 
   private boolean dependsOnEvents(Exchange exchange) {

@@ -17,7 +17,9 @@ import dev.orderpipe.protocol.TradingDays;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -30,6 +32,9 @@ final class ReportRouter implements Agent, OrderViewer {
 
   /** Each client's timers are checked in one of so many slices. */
   private static final int SLICE_COUNT = 10;
+
+  /** A longer time between two cycles is a pause of the process. */
+  private static final long MAX_CYCLE_NS = TimeUnit.SECONDS.toNanos(1);
 
   final OrderEvents events;
   final int gatewayId;
@@ -62,6 +67,11 @@ final class ReportRouter implements Agent, OrderViewer {
   private long[] roundSequences = {};
   private long[] passedSequences = {};
 
+  /** By partition whose feed is unavailable, the running time until which answers await it. */
+  private final Map<Integer, Long> feedDeadlinesNs = new HashMap<>();
+
+  private long runningNs;
+  private long cycleNs;
   private long resetCount;
   private boolean hasRunnableClient;
   private long nextSliceNs = Long.MIN_VALUE;
@@ -95,6 +105,19 @@ final class ReportRouter implements Agent, OrderViewer {
 
   long getNowNs() {
     return clock.getMonotonicNs();
+  }
+
+  /** Returns a time that omits the pauses of the process, in which no event can arrive. */
+  long getRunningNs() {
+    return runningNs;
+  }
+
+  /** After an outage, answers can return before the feed, so its timeout starts with the first. */
+  boolean mayAwaitFeed(int partition) {
+    return events.isFeedAvailable(partition, getNowNs())
+        || (events.getAppliedSequence(partition) > 0 && runningNs
+            < feedDeadlinesNs.computeIfAbsent(
+                partition, _ -> runningNs + OrderEvents.SILENCE_TIMEOUT.toNanos()));
   }
 
   /** Returns the offset of the first event that no client has been offered. */
@@ -174,6 +197,8 @@ final class ReportRouter implements Agent, OrderViewer {
 
   @Override
   public int doWork(long nowNs) {
+    runningNs += Math.clamp(nowNs - cycleNs, 0, MAX_CYCLE_NS);
+    cycleNs = nowNs;
     int workCount = 0;
     if (isInRound || hasNews) {
       continueRound();
@@ -280,6 +305,9 @@ final class ReportRouter implements Agent, OrderViewer {
   }
 
   private void checkTimers() {
+    if (!feedDeadlinesNs.isEmpty()) {
+      feedDeadlinesNs.keySet().removeIf(partition -> events.isFeedAvailable(partition, cycleNs));
+    }
     releaseAnswers();
     hasRunnableClient = !busyClients.isEmpty();
     sliceIndex = (sliceIndex + 1) % SLICE_COUNT;

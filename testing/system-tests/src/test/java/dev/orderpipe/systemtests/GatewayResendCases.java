@@ -20,6 +20,8 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -60,12 +62,17 @@ abstract class GatewayResendCases extends GatewayCases {
       for (Message order : orders) {
         client.sendRequest(markAsResend(order));
       }
-      for (int index = 0; index < orders.size(); index++) {
+      // Reports of different orders can overtake each other.
+      Map<String, Message> reportsById = new HashMap<>();
+      while (reportsById.size() < orders.size()) {
         Message report = client.awaitReport();
-        assertFields(report, "11=A" + index, index < fundedOrderCount ? "150=0" : "150=8");
-        if (index < originals.size()) {
-          assertSameDecision(report, originals.get(index));
-        }
+        assertThat(reportsById.put(report.getString(ClOrdID.FIELD), report)).isNull();
+      }
+      for (int index = 0; index < orders.size(); index++) {
+        assertFields(reportsById.get("A" + index), index < fundedOrderCount ? "150=0" : "150=8");
+      }
+      for (Message original : originals) {
+        assertSameDecision(reportsById.get(original.getString(ClOrdID.FIELD)), original);
       }
     }
     assertThat(treasury.getAccountField(11, "open_orders")).isEqualTo("%d", fundedOrderCount);

@@ -209,8 +209,9 @@ public final class GatewayConnection implements Agent, AutoCloseable {
     if (childSite.id() != extended.getSiteId()) {
       links.getLast().getTransport().getSlotChannel().moveToSite(childSite);
     }
-    gateways.forEach(gateway -> gateway.addSplit(split));
+    // Another thread that finds the child in a gateway's map must find it in config.
     config = extended;
+    gateways.forEach(gateway -> gateway.addSplit(split));
     for (int partition = 0; partition < split.child(); partition++) {
       links.get(partition).resumeReplies(pollNs);
     }

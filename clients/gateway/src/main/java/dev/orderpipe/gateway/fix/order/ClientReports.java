@@ -237,7 +237,8 @@ final class ClientReports {
             && (hasHistory() || router.getNowNs() >= historyDeadlineNs);
     return isApplied
         ? laggingCursor != null
-        : router.getRunningNs() < exchange.holdDeadlineNs && router.mayAwaitFeed(answer.lastPartition);
+        : router.getRunningNs() < exchange.holdDeadlineNs
+            && router.mayAwaitFeed(answer.lastPartition);
   }
 
   private boolean dependsOnEvents(Exchange exchange) {

@@ -115,9 +115,10 @@ final class ReportRouter implements Agent, OrderViewer {
   /** After an outage, answers can return before the feed, so its timeout starts with the first. */
   boolean mayAwaitFeed(int partition) {
     return events.isFeedAvailable(partition, getNowNs())
-        || (events.getAppliedSequence(partition) > 0 && runningNs
-            < feedDeadlinesNs.computeIfAbsent(
-                partition, _ -> runningNs + OrderEvents.SILENCE_TIMEOUT.toNanos()));
+        || (events.getAppliedSequence(partition) > 0
+            && runningNs
+                < feedDeadlinesNs.computeIfAbsent(
+                    partition, _ -> runningNs + OrderEvents.SILENCE_TIMEOUT.toNanos()));
   }
 
   /** Returns the offset of the first event that no client has been offered. */

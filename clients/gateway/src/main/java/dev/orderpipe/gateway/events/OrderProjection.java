@@ -223,6 +223,17 @@ final class OrderProjection {
     if (!trySelectTradedOrder()) {
       return;
     }
+    if (order.isOpen() && reason == Reason.LATE_FILL) {
+      // An unfinished kill switch of its client has closed it. That event gets the preceding
+      // sequence number, so that this fill is still applied if the process dies between the two.
+      order.closure = OrderEvent.Closure.CANCELLED;
+      appendEvent(
+          OrderChange.CANCELLED, RecordType.KILL_SWITCH, Reason.OK, record.getSequence() - 1);
+      book.reserveBytes(OrderEvent.MAX_ENCODED_BYTES);
+      if (!trySelectTradedOrder()) {
+        return;
+      }
+    }
     OrderEvent.copyText(request.decodeId(), order.detailId);
     order.lastQuantity = request.getQuantity();
     order.lastPrice = request.getPrice();
@@ -240,10 +251,7 @@ final class OrderProjection {
     }
     order.filledQuantity = order.filledQuantity.add(quantity);
     order.filledValue = order.filledValue.add(value);
-    if (order.isOpen() && reason == Reason.LATE_FILL) {
-      // An unfinished kill switch of its client has closed it.
-      order.closure = OrderEvent.Closure.CANCELLED;
-    } else if (order.isOpen()
+    if (order.isOpen()
         && order.computeOpenQuantity().signum() == 0
         && order.computeUnfilledQuantity(order.pendingQuantity).signum() == 0) {
       order.closure = OrderEvent.Closure.FILLED;
@@ -416,11 +424,16 @@ final class OrderProjection {
   }
 
   private void appendEvent(OrderChange change) throws IOException {
+    appendEvent(change, record.getRecordType(), reason, record.getSequence());
+  }
+
+  private void appendEvent(OrderChange change, RecordType cause, Reason causeReason, long sequence)
+      throws IOException {
     order.change = change;
-    order.cause = record.getRecordType();
-    order.reason = reason;
+    order.cause = cause;
+    order.reason = causeReason;
     order.partition = partition;
-    order.sequence = record.getSequence();
+    order.sequence = sequence;
     order.timeMicros = record.getTimestampMicros();
     order.gatewayId = Sessions.getGatewayId(record.getSessionId());
     order.requestDay = order.cause.hasRequestId() ? request.getEpochDay() : 0;

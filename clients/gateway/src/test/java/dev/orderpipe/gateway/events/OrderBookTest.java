@@ -91,6 +91,19 @@ class OrderBookTest {
   }
 
   @Test
+  void aLateFillBetweenTheStepsOfAKillSwitchFollowsItsOrdersCancellation() throws IOException {
+    feed.acceptRequest(createOrder(1, "A"));
+    feed.acceptRequest(createOrder(1, "B"));
+    EventCursor cursor = feed.events.createCursor();
+    Request step = new Request().setClientKillSwitch("a", true, true, "ada", "");
+    feed.applyRequest(step, Reason.PENDING, Sessions.FIRST_OPERATOR);
+    feed.applyRequest(new Request().setFill(1, "F", "A", 3, 10_000), Reason.LATE_FILL, 1);
+    feed.applyRequest(step, Reason.OK, Sessions.FIRST_OPERATOR);
+    assertThat(readChanges(cursor))
+        .containsExactly("A CANCELLED 0 0", "A FILL 3 0", "B CANCELLED 0 0");
+  }
+
+  @Test
   void aCursorResumesOnlyAtTheStartOfAStoredRecord() throws IOException {
     long offset = feed.events.getEndOffset();
     feed.acceptRequest(createOrder(1, "A"));

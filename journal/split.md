@@ -68,7 +68,7 @@ is code that runs for the first time. On one-core servers at 20,000/s, on a busy
 | The risk stage begins its sweep | 25-45 ms cold, 1 ms after `SweepWarmUp` |
 
 `SplitWarmUp` and `SweepWarmUp` run the commit on scratch state beforehand. **Running the node's whole warm-up for 4 s before the child's first checkpoint
-did not help,** and was removed: 123-248 ms in 8 splits onto new servers, against 73-143 ms in 7 without it.
+did not help,** and was removed: 123-248 ms in 8 splits onto new servers, against 73-203 ms in 10 without it.
 
 **The goal of 100 ms is missed on one-core servers.** `benchmarks/run-split 12 1 RATE SECONDS 8` ran on commit 13de64f5, on a busy host. From the fourth split on, a child starts
 on servers that already serve a partition. No split refused a request.
@@ -77,3 +77,6 @@ on servers that already serve a partition. No split refused a request.
 |--:|--:|---|---|
 | 5,000 | 19 | 203, 111, 116, 145, 154, 294, 180. All 975,000 answers matched the model | 15-20 s |
 | 20,000 | 19 | 143, 79, 121, 252, 171; then the load's 150 s had ended, without a verdict | 19-31 s |
+
+On two-core servers at 100,000/s (`run-split 6 2 100000 90 3`), the first split took 23 s and delayed a request by 173 ms. The second had not ended about 50 s later,
+when the load did. Its child shared the cores of partition 0, and the cause was not examined.

@@ -20,6 +20,7 @@ final class FollowedOrders implements AutoCloseable {
   private static final int QUANTITY = 100;
 
   private final Map<Integer, String> daysByAccount = new TreeMap<>();
+  private final CommandProcess process;
   private final HttpTestClient venue;
   private final FixTestClient engine;
   private int fillCount;
@@ -27,6 +28,7 @@ final class FollowedOrders implements AutoCloseable {
   /** {@code client} may also deposit and report fills. */
   FollowedOrders(GatewayProcess gateway, Credentials client, int firstAccount, int lastAccount)
       throws Exception {
+    process = gateway.process();
     venue = new HttpTestClient(gateway, client);
     engine = new FixTestClient(gateway, client).includeUnsolicitedReports();
     for (int account = firstAccount; account <= lastAccount; account++) {
@@ -63,8 +65,11 @@ final class FollowedOrders implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     engine.close();
     venue.close();
+    assertThat(process.getHandle().isAlive())
+        .as("the gateway runs; error output:%n%s", process.readErrorOutput())
+        .isTrue();
   }
 }

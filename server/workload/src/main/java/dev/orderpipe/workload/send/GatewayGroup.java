@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The gateways of one polling thread, and the {@link RequestSource} that currently uses them. */
@@ -36,6 +37,7 @@ public final class GatewayGroup implements Agent, AutoCloseable {
   private final boolean sharesSockets;
   private final int[] indexesById = new int[Limits.MAX_GATEWAY_ID + 1];
   private @Nullable RequestSource source;
+  private Consumer<Result> resultObserver = _ -> {};
   private long lastWorkNs;
   private long resultTimeNs;
   private int resultCountInPoll;
@@ -78,6 +80,11 @@ public final class GatewayGroup implements Agent, AutoCloseable {
   /** Requires that the previous source has received all its results. */
   public void setSource(RequestSource newSource) {
     source = newSource;
+  }
+
+  /** {@code observer} gets each result on arrival, before the source does. */
+  public void setResultObserver(Consumer<Result> observer) {
+    resultObserver = observer;
   }
 
   /** Requires that the gateway belongs to this group. */
@@ -195,6 +202,7 @@ public final class GatewayGroup implements Agent, AutoCloseable {
     if (resultCountInPoll++ % RESULTS_PER_CLOCK_READ == 0) {
       resultTimeNs = environment.getClock().getMonotonicNs();
     }
+    resultObserver.accept(result);
     if (source != null) {
       source.onResult(tag, result, resultTimeNs);
     }

@@ -113,7 +113,7 @@ public final class TradingChecker {
     AccountSnapshot before = account.getSnapshot();
     String accountType = account.isCash() ? "cash" : "credit";
     if ((reason == Reason.OVERFLOW || reason == Reason.PRICE_COLLAR)
-        && hasExtremeOperand(request, before)) {
+        && hasExtremeOperand(request, account, reason)) {
       decisionCounts.merge("unchecked_" + reason, 1L, Long::sum);
       return;
     }
@@ -164,7 +164,7 @@ public final class TradingChecker {
    * The stage may reject these if an intermediate result does not fit, although the exact one
    * would.
    */
-  private boolean hasExtremeOperand(LoggedRequest request, AccountSnapshot account) {
+  private boolean hasExtremeOperand(LoggedRequest request, ModelAccount account, Reason reason) {
     if (request.quantity() == 0 || request.type() == RecordType.SET_POSITION) {
       return false;
     }
@@ -173,7 +173,14 @@ public final class TradingChecker {
     int multiplier = model.getControls().getMultiplier(symbol);
     double quantity = Quantities.toDecimal(request.quantity()).doubleValue();
     double price = Prices.toDecimal(request.priceOrAmount()).doubleValue() * multiplier;
-    boolean mayCover = request.side() == Side.BUY || request.type() == RecordType.REPLACE;
+    double referencePrice =
+        Prices.toDecimal(model.getControls().getReferencePrice(symbol)).doubleValue() * multiplier;
+    if (reason == Reason.PRICE_COLLAR) {
+      return Math.max(price, referencePrice) >= MIN_EXTREME_OPERAND;
+    }
+    boolean mayCover =
+        account.isCash() && (request.side() == Side.BUY || request.type() == RecordType.REPLACE);
+    long collateral = mayCover ? account.getSnapshot().filledExposure() : 0;
     return DoubleStream.of(
             quantity,
             Quantities.toDecimal(order == null ? 0 : order.getState().openQuantity()).doubleValue(),
@@ -182,10 +189,9 @@ public final class TradingChecker {
             price,
             // The totals of the group and the partition must fit too.
             quantity * price,
-            Prices.toDecimal(model.getControls().getReferencePrice(symbol)).doubleValue()
-                * multiplier,
+            referencePrice,
             // The credit of the smallest short position.
-            mayCover ? Prices.toDecimal(account.filledExposure()).doubleValue() * 1e6 : 0)
+            Prices.toDecimal(collateral).doubleValue() * 1e6)
         .anyMatch(operand -> operand >= MIN_EXTREME_OPERAND);
   }
 

@@ -104,6 +104,13 @@ public final class SimulatedCluster {
     for (int partition = 0; partition < config.getPartitionCount(); partition++) {
       load.setMemoryLimit(partition, computeMemoryLimit(partition));
     }
+    load.getGateways()
+        .setResultObserver(
+            result ->
+                checkers
+                    .get(result.getPartition())
+                    .getConfirmationChecker()
+                    .checkAnswer(result.getSequence()));
     loadProcess.start(load);
     if (spec.undatedIdCapacity() != 0) {
       SimulatedProcess process = simulation.createProcess("id-reuse");

@@ -32,7 +32,7 @@ NODE = {"partition": 0, "role": "risk", "ejection_cause": None, "digests": {"1":
 BACKUP_SEQUENCE = 14
 REASONS = (
     "ok late_fill kill_switch id_conflict day_closed day_expired day_not_started"
-    " possible_duplicate order_day_required"
+    " possible_duplicate order_day_required request_expired"
 ).split()
 SECOND, THIRD = (ORDER._replace(id="E", trading_day=day) for day in DAYS[1:])
 # Name: (request, whether it is a flagged FIX resend, its reason if it is no duplicate).
@@ -267,6 +267,14 @@ class CheckInterfacesTest(unittest.TestCase):
             with self.subTest(name):
                 accepted = [item for item in REASONS if accepts_reason(request, is_resend, item)]
                 self.assertEqual([expected], accepted)
+
+    def test_accepts_request_expired_only_after_an_undecided_fix_attempt(self):
+        for interface, expected in (("fix", []), ("http", ["expiry"])):
+            with self.subTest(interface):
+                original = create_original()
+                add_decision(original, 22, SECOND, "request_expired", interface)
+                replace_last_submission(original, answer=Answer("unknown", "timeout"))
+                self.assertEqual(expected, list_violation_kinds(original))
 
     def test_accepts_a_gateways_own_answer_only_for_a_date_that_has_not_begun(self):
         for day, expected in ((DAYS[1], ["P1, P2 (fix)"]), (DAYS[2], [])):

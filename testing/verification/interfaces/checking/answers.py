@@ -4,7 +4,7 @@ import collections
 import math
 from collections.abc import Iterator
 
-from interfaces.checking.partition_model import Entry
+from interfaces.checking.partition_model import Entry, is_recorded
 from interfaces.checking.timeline import Timeline, get_row_time
 from interfaces.observations import Record, Submission
 from interfaces.settings import is_permitted
@@ -30,11 +30,14 @@ class AnswerChecker:
         self._changes = record.date_changes
         # By request and gateway.
         self._unmatched: dict[tuple[Request, int], list[Entry]] = collections.defaultdict(list)
+        self._expired_entries: list[Entry] = []
         model = timeline.create_model()
         for row in timeline.model_rows:
             entry = model.apply_row(row)
             if entry and not record.is_restored(row):
                 self._unmatched[entry.request, row.get("gateway", 0)].append(entry)
+                if row["reason"] == "request_expired" and is_recorded(row):
+                    self._expired_entries.append(entry)
 
     def check_submissions(self) -> Iterator[str]:
         attempts = collections.defaultdict(list)
@@ -48,6 +51,13 @@ class AnswerChecker:
             for entry in entries:
                 if not any(self._can_cause(submission, entry) for submission in attempts[key]):
                     yield f"refusal: {entry.row} was refused or never sent: {attempts[key]}"
+        # The model accepts request_expired for any order, because the audit lacks the flag.
+        for entry in self._expired_entries:
+            if not any(
+                submission.interface == "fix" and self._can_cause(submission, entry)
+                for submission in attempts[entry.request, entry.row.get("gateway", 0)]
+            ):
+                yield f"expiry: {entry.row} follows no undecided FIX attempt"
 
     def _match_answer(self, submission: Submission, entries: list[Entry]) -> Iterator[str]:
         # An attempt that timed out can have left an equal row within the same sequence bounds.

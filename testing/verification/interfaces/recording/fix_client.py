@@ -12,6 +12,8 @@ from interfaces.recording.fix_session import FixFields, FixSession, Tag
 from record_files import Violation
 from request_fields import Fields, Request
 
+NEW_EXEC_TYPE = "0"
+
 
 def read_order_state(report: FixFields) -> Fields | None:
     """Adds the claim that quantities are not stored, which the model must confirm."""
@@ -104,7 +106,12 @@ class FixClient(Client):
             while pending_ids:
                 report = session.receive_message()
                 request_id = report.get(Tag.CL_ORD_ID) or report.get(Tag.BUSINESS_REJECT_REF_ID, "")
-                expected_id = pending_ids.pop(report.get(Tag.TARGET_LOCATION_ID, ""), None)
+                location = report.get(Tag.TARGET_LOCATION_ID, "")
+                if location and report.get(Tag.EXEC_TYPE) == NEW_EXEC_TYPE:
+                    if location in self._acknowledged_locations:
+                        raise Violation(f"FIX session: {report} acknowledges an order again")
+                    self._acknowledged_locations.add(location)
+                expected_id = pending_ids.pop(location, None)
                 if expected_id is None:
                     continue
                 if request_id != expected_id:
@@ -121,5 +128,6 @@ class FixClient(Client):
         connection = socket.create_connection(address, RESPONSE_TIMEOUT_SECONDS)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
         self._session = FixSession(connection, self.name)
+        self._acknowledged_locations: set[str] = set()
         self._session.log_on(self.password)
         return self._session

@@ -95,6 +95,13 @@ class FixEventTest {
   }
 
   @Test
+  void doesNotAcceptAnOrderByTheEventOfAnotherWithItsKey() throws IOException {
+    connection.sendMessage('D', 2, ORDER.replace("54=1", "54=2"));
+    applyOwn(createOrder("A"), Reason.OK);
+    connection.expectMessage("150=0", "11=A", "54=1");
+  }
+
+  @Test
   void aCancelsAnswerWaitsForTheEarlierFill() throws IOException {
     placeOrder();
     connection.sendMessage('F', 3, CANCEL);

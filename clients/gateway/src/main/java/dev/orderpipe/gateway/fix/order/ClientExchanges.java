@@ -97,6 +97,8 @@ final class ClientExchanges {
           && request.type == type
           && exchange.reportedSequence == 0
           && request.id.contentEquals(id)
+          // An order's report repeats its request's terms. An HTTP order can have the same key.
+          && (type != RequestType.ORDER || request.hasTermsOf(event))
           && request.tradingDay == TradingDays.fromEpochDay(event.requestDay)) {
         return exchange;
       }

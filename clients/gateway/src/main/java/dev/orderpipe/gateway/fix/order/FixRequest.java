@@ -5,6 +5,7 @@ import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.gateway.auth.Client;
 import dev.orderpipe.gateway.auth.Permissions;
+import dev.orderpipe.gateway.events.OrderEvent;
 import dev.orderpipe.gateway.fix.codec.FieldException;
 import dev.orderpipe.gateway.fix.codec.FieldValue;
 import dev.orderpipe.gateway.fix.codec.InboundMessage;
@@ -56,6 +57,12 @@ final class FixRequest {
 
   /** Whether {@link #parseContent} has set the content, as it can despite an unsupported field. */
   boolean hasContent;
+
+  // The terms of an order that has content.
+  private Side parsedSide = Side.NULL_VAL;
+  private long parsedQuantity;
+  private long parsedLimit;
+  private TimeInForce parsedTimeInForce = TimeInForce.DAY;
 
   /** Throws {@link FieldException} if {@code message} violates FIX itself. */
   void copyFields(RequestType type, InboundMessage message) {
@@ -150,18 +157,20 @@ final class FixRequest {
     Request parsed =
         switch (type) {
           case ORDER -> {
-            long limit = parseLimit();
-            yield content
-                .setContent(
-                    RecordType.ORDER,
-                    account,
-                    id,
-                    null,
-                    symbol,
-                    parseSide(),
-                    parseQuantity(),
-                    limit)
-                .setTimeInForce(parseTimeInForce());
+            parsedLimit = parseLimit();
+            parsedSide = parseSide();
+            parsedQuantity = parseQuantity();
+            content.setContent(
+                RecordType.ORDER,
+                account,
+                id,
+                null,
+                symbol,
+                parsedSide,
+                parsedQuantity,
+                parsedLimit);
+            parsedTimeInForce = parseTimeInForce();
+            yield content.setTimeInForce(parsedTimeInForce);
           }
           case CANCEL ->
               content
@@ -187,6 +196,16 @@ final class FixRequest {
         };
     auditFields.addToRequest(parsed.setClient(clientName).setTransactTimeMicros(transactMicros));
     hasContent = true;
+  }
+
+  /** Returns whether this order has the terms of the new or rejected order in {@code event}. */
+  boolean hasTermsOf(OrderEvent event) {
+    return hasContent
+        && symbol.contentEquals(event.symbol)
+        && parsedSide.value() == event.sideCode
+        && parsedQuantity == event.quantity
+        && parsedLimit == event.price
+        && parsedTimeInForce == event.timeInForce;
   }
 
   private long parseAccount(Permissions permissions) {

@@ -100,3 +100,27 @@ The last row shows no gain of that sealing, so it was not kept, and neither was 
 | p99 1.5 ms on 3 x 4 | A burst of 1,600 requests passes order and risk one after the other, on one core |
 | 200 gateways within 3 ms | One traced run on 3 x 4 had a p50 of 3.3 and a p99 of 6.1 ms. Half passes before the stamp: the leader is saturated by datagrams, so each gateway sends one per round trip. The followers' statuses wait 0.6 ms behind those in its socket, and merged replies need the leader's machine too. Not built: a socket for the peers, and intake on the followers |
 | 4,000,000/s, and 2,000,000/s within 3 ms | One leader thread receives, authenticates, decrypts, encrypts and sends every byte. Order and risk follow within 15%. A run at 2,000,000/s, still with speculation, decided 1,860,000/s and refused the rest |
+
+## In turn with `7f99263b`
+
+At 400,000/s for the first 12 s after `up`, and then 4 s of overload, on an EPYC VM. The new build, `a5d61492`, adds encryption, speculation and the off-heap tables. Latencies are in ms.
+The new build's first wait includes a split. Every answer was checked, and nothing was refused at 400,000/s.
+
+| Build | CPU wait on the host, s | 3 x 4: p50, p99, worst second | Decided, M/s | 3 x 8: p50, p99, worst second | Decided, M/s |
+|---|--:|---|--:|---|--:|
+| Old | 4.9 | 1.57, 4.6, 11 | 1.15 | 1.33, 4.8, 8.7 | 1.78 |
+| New | 102 | 1.55, 12.1, 44 | 1.41 | 1.17, 2.4, 12 | 1.51 |
+| Old | 14.6 | 1.38, 6.9, 37 | 1.35 | 1.98, 4.9, 8.8 | 2.05 |
+| New | 11.1 | 1.64, 12.3, 18 | 1.40 | 1.20, 2.6, 3.5 | 1.76 |
+| Old | 1.7 | 1.60, 3.7, 17 | 1.47 | 1.09, 2.3, 2.9 | 2.15 |
+| New | 0.6 | 1.31, 5.5, 27 | 1.42 | 1.23, 2.8, 6.2 | 1.89 |
+
+**3 x 8 decides about 13% less in every turn, although speculation pauses at that rate, and the cause is not known.** The p99 of 3 x 4 was higher in every turn too.
+The guess was speculation's datagrams. But on a quiet host, with waits under 0.2 s, it lowered both figures in three turns of 20 s:
+
+| 3 x 4, `fe40129b` | p50 | p99 | Worst second | Seconds over 3 ms, of 20 |
+|---|---|---|---|---|
+| Without speculation | 1.45, 1.39, 1.36 | 3.7, 2.9, 2.9 | 9.8, 4.0, 8.9 | 10, 4, 2 |
+| **With it** | 1.05, 1.07, 1.23 | 2.6, 2.4, 2.7 | 22, 3.7, 4.4 | 1, 1, 5 |
+
+With it, every such second was among the first six.

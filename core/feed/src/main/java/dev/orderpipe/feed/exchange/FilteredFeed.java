@@ -1,5 +1,6 @@
 package dev.orderpipe.feed.exchange;
 
+import dev.orderpipe.feed.PositionGoneException;
 import dev.orderpipe.feed.PositionLostException;
 import dev.orderpipe.feed.filter.MatchCursor;
 import dev.orderpipe.feed.filter.OrderFilter;

@@ -1,7 +1,7 @@
 # Admission under overload
 
 **Problem.** At `202164c2`, one flooding gateway raised the other gateways' delay from 3 ms to 23 to 357 ms. At three times the capacity, decided
-requests waited 1.9 s, cancels were refused, and the leader changed five times. A slowdown of half a second [refused requests](bug-refusals-in-slowdown.md).
+requests waited 1.9 s, cancels were refused, and the leader changed five times. A slowdown of half a second [refused requests](bugs/bug-refusals-in-slowdown.md).
 
 ## The window
 
@@ -47,7 +47,7 @@ A load that creeps beyond the capacity is still refused only after `maxQueueDela
 
 ## Runs
 
-[The manual](../docs/faults.md#overload) has the final runs, which miss the targets. In an instrumented run, most gateways settled within 200 ms at a round trip of 11 ms and a queue
+[The manual](../docs/reference/faults.md#overload) has the final runs, which miss the targets. In an instrumented run, most gateways settled within 200 ms at a round trip of 11 ms and a queue
 of under 15 ms. The busiest took 0.9 s to send the cancels that it had queued in the first 100 ms. One thread cannot generate a flood, because it sends less the more it is served,
 so that gateway probably kept its whole window. Without the shared allowance, the others' p99 was 6.8 ms with 1,024, and 7.6 ms with 512 on a contended host.
 

@@ -32,7 +32,7 @@ changes nothing, and a missing file renames its copy.
 
 ## Cost
 
-With one subscriber, [three runs](../docs/backup.md#cost) raised the p99 by factors of 3.7, 1.4 and 1.04, against a target
+With one subscriber, [three runs](../docs/operating/backup.md#cost) raised the p99 by factors of 3.7, 1.4 and 1.04, against a target
 of 1.2. The cause was not traced, and no pacing beyond that of the file writers was tried.
 
 A backup then read from the replicas in slot 0, which could share the leader's machine. It now asks that machine last, and

@@ -1,6 +1,6 @@
 # Authenticating datagrams
 
-Messages are now also [encrypted](encryption.md), and [formats](../docs/formats.md#packets) has the current envelope.
+Messages are now also [encrypted](encryption.md), and [formats](../docs/internals/formats.md#packets) has the current envelope.
 
 ## Problem
 
@@ -87,15 +87,15 @@ healed partition would look like heavy loss. So a hole counts only after 30 ms, 
 | 9 | 2 | `partition` | |
 | 11 | 2 | `source` | An endpoint: a node or a client |
 | 13 | 2 | `destination` | An endpoint: a node, a group or a client |
-| 15 | 4 | `slotTableVersion` | How many [replacements](../docs/replacement.md) the source knows of |
+| 15 | 4 | `slotTableVersion` | How many [replacements](../docs/operating/replacement.md) the source knows of |
 | 19 | 8 | `bootId` | Random at each start of the source |
 | 27 | 8 | `counter` | From 1, per boot ID and destination |
 | 35 | 1 | `tagAlgorithm` | 0 for HMAC, 1 for GMAC |
 | 36 | 1 | `extraGatewayCount` | See [gateway ranges](shared-datagrams.md#gateway-ranges) |
 | 37 | | messages | Each has a 1-byte type, a 2-byte length and the body. Type 0 starts the padding |
-| end - 16 | 16 | tag | HMAC-SHA256 of all bytes before it, under `HMAC-SHA256(key, "datagram")`. Or [the HMAC of](bug-gmac-nonce.md) their AES-256-GMAC, with destination (4 bytes) and counter as the nonce, under `HMAC-SHA256(key, "gmac SOURCE BOOT_ID")` |
+| end - 16 | 16 | tag | HMAC-SHA256 of all bytes before it, under `HMAC-SHA256(key, "datagram")`. Or [the HMAC of](bugs/bug-gmac-nonce.md) their AES-256-GMAC, with destination (4 bytes) and counter as the nonce, under `HMAC-SHA256(key, "gmac SOURCE BOOT_ID")` |
 
-The key is the node key between nodes, and otherwise [the client's](../docs/formats.md#packets). Only nodes use GMAC, for packets
+The key is the node key between nodes, and otherwise [the client's](../docs/internals/formats.md#packets). Only nodes use GMAC, for packets
 of at least 1,024 bytes to each other.
 
 | Endpoints | Meaning |

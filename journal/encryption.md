@@ -3,7 +3,7 @@
 ## Problem
 
 Orders crossed the network in plain text. The cipher may cost 10% of the highest rate and 0.1 ms of p99, must allocate nothing
-per datagram, and must survive a repeated nonce, because [a resumed VM repeats its counters](bug-gmac-nonce.md) and its random
+per datagram, and must survive a repeated nonce, because [a resumed VM repeats its counters](bugs/bug-gmac-nonce.md) and its random
 generator. That excludes plain AES-GCM, ChaCha20-Poly1305, and random nonces.
 
 ## Candidates

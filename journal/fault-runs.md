@@ -1,6 +1,6 @@
 # Fault runs of earlier builds
 
-All predate the per-machine chains and the handover by a slow leader. [The manual](../docs/faults.md) explains the columns.
+All predate the per-machine chains and the handover by a slow leader. [The manual](../docs/reference/faults.md) explains the columns.
 
 ## 32 cores
 
@@ -165,7 +165,7 @@ The runs had the default of 8.
 
 ## Simulated one-core machines
 
-In the [simulator](../docs/testing.md), all seeds of `scripts/simulate 1 2000 --small-machines --counts` kept the bound.
+In the [simulator](../docs/internals/testing.md), all seeds of `scripts/simulate 1 2000 --small-machines --counts` kept the bound.
 That run predates the last fixes; its first 1,000 seeds also passed on `b09c7fc`.
 
 | Longest delay, ms | Under 200 | 200 to 399 | 400 to 599 | 600 to 799 | More |

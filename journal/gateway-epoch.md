@@ -1,7 +1,7 @@
 # One process with a gateway ID always survives
 
 **Problem.** Each partition arbitrated on its own between two processes with one gateway ID. `OpenGuard` reconciled them with five timers, a lease
-per partition and a set of predecessors. It had eight bugs, and in [one remaining history](bug-fenced-gateway-fences-survivor.md) both processes exited.
+per partition and a set of predecessors. It had eight bugs, and in [one remaining history](bugs/bug-fenced-gateway-fences-survivor.md) both processes exited.
 The cause was one rule: a lower-ranked process could replace a higher one that was silent.
 
 **Design.** A process fixes one pair `(epoch, nonce)` before its first session opens, and replaces only lower pairs. So nobody fences the highest.

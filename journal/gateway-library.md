@@ -4,7 +4,7 @@
 
 The library has to say `refused` only when that is certain, hide failovers of up to 1 s, shed an
 overload quickly, and send few datagrams. The last three pull against each other.
-The durations below are the first choices; `docs/client-library.md` has the current defaults.
+The durations below are the first choices; `docs/integrating/client-library.md` has the current defaults.
 
 ## Refused means never transmitted
 

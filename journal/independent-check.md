@@ -2,7 +2,7 @@
 
 The product's checkers were written beside the code that they check, and its fault tests run on one
 machine or in the simulator. So a model that wrote none of that code listed the promises
-([docs/guarantees.md](../docs/guarantees.md)), wrote [its own recorder and checker](../testing/verification/README.md),
+([docs/concepts/guarantees.md](../docs/concepts/guarantees.md)), wrote [its own recorder and checker](../testing/verification/README.md),
 and ran them on separate machines.
 
 ## Method
@@ -579,7 +579,7 @@ also ran during the last step.
 | Run | Build | Schedule | Longest delay from one machine's fault (ms) | Violations | Sequencers' peak, of 430 MiB |
 |--:|---|---|--:|---|--:|
 | 34 | `5851d0f4` | Fixed | 314 | P6 in the first three steps; P8 twice; P9 after `power-loss-all` | **619** |
-| 35 | `8b05683b` | Fixed | 249 | P6 in the first two steps; [P8](bug-lossy-machine-probes.md) twice; [P9](bug-slow-verification.md) six times | 339 |
+| 35 | `8b05683b` | Fixed | 249 | P6 in the first two steps; [P8](bugs/bug-lossy-machine-probes.md) twice; [P9](bugs/bug-slow-verification.md) six times | 339 |
 | 36 | `e88ffcc3` | Fixed | About 1,200 | P5 at `empty-disk`; P6 three times; P8 twice; P9 after `power-loss-all` and both empty disks | 315 |
 | 37 | `6024c7b5` | Random 2 | 685 | P6 twice; P8; P9 seven times; P5, with 103,012 refusals, because a machine lost power before another had rejoined | 307 |
 

@@ -1,6 +1,6 @@
 # End-to-end latency: roofline, attempts and what remains
 
-The required p99 of 3 ms in every second at 400,000 requests/s is not met. [Performance](../docs/performance.md) has
+The required p99 of 3 ms in every second at 400,000 requests/s is not met. [Performance](../docs/reference/performance.md) has
 the current figures. All machines were VMs on shared hosts, where one build's median varied by a
 factor of two between runs.
 

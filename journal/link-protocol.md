@@ -102,7 +102,7 @@ two replicas have.
 | Any other replica | When two senders have announced it |
 
 If two senders contradict a receiver's chain, it discards the batches in question and requests them again. If it has
-already applied one, it [recovers](../docs/recovery.md).
+already applied one, it [recovers](../docs/internals/recovery.md).
 
 `Marks` follow the batches in the same packet. They are also the heartbeat that reveals a lost last batch: after 5 ms of
 silence, or twice the interval between rounds, and then at intervals that double up to 1 s. A receiver sends a

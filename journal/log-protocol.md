@@ -181,4 +181,4 @@ records it in a *proof* file in memory, outside the data directory.
 A recovering member asks both peers, with a fresh nonce, for its highest incarnation and takes a
 higher one. The peers sync it and from then on disregard earlier incarnations. The member then
 copies the leader's log, and sends marks once that copy is durable. A quorum for a view change is
-two proven members that the [witnesses](bug-reverted-machine.md) confirm, or all three.
+two proven members that the [witnesses](bugs/bug-reverted-machine.md) confirm, or all three.

@@ -39,4 +39,4 @@ A spare's first node also kept the whole machine as its share. All figures here 
 
 - The sessions' queues count against the heap, but not against the machine. Gateways that `resize` adds count from the next start.
 
-The limit later followed the [smallest replica](bug-smallest-risk-replica.md), and one that is [too small for the state](bug-risk-memory-shortage.md) waits instead of crashing.
+The limit later followed the [smallest replica](bugs/bug-smallest-risk-replica.md), and one that is [too small for the state](bugs/bug-risk-memory-shortage.md) waits instead of crashing.

@@ -1,7 +1,7 @@
 # Opening the data of 0.1.0 to 0.3.0
 
 The rewrite changed every record, all three stages' snapshots and the sequencer's state, and data of a release must open whole.
-[Formats](../docs/formats.md#data-of-releases-before-040) has the resulting rules.
+[Formats](../docs/internals/formats.md#data-of-releases-before-040) has the resulting rules.
 
 ## The hard case
 
@@ -36,7 +36,7 @@ as 0.3.0 would have. The cost is below. A dated request after the upgrade date s
 **Orders of 0.1.0 have no key** in the risk stage, only a sequence number and a value. While one may be open, both stages name all old orders by a hash of
 their sequence numbers. The order stage says so in its copy of the `Migration` record, because it cannot tell such an order from a later one.
 
-**Requests wait for a stable checkpoint.** Two checkpoints of 0.1.0 convert to different states ([why](bug-upgrade-fallback.md)). At first the leader logged that
+**Requests wait for a stable checkpoint.** Two checkpoints of 0.1.0 convert to different states ([why](bugs/bug-upgrade-fallback.md)). At first the leader logged that
 checkpoint right after the record. The replay outlasted its timeout, and a real cluster became available 16 s after its last conversion. Now it waits for
 the reply stage, and the gap was 1.9 s and 0.7 s.
 

@@ -1,6 +1,6 @@
 # Failover on one-core machines
 
-A failover may delay a request by at most 1 s, and must refuse none. [The manual](../docs/faults.md#a-fleet-of-one-core-machines) has the
+A failover may delay a request by at most 1 s, and must refuse none. [The manual](../docs/reference/faults.md#a-fleet-of-one-core-machines) has the
 current figures. All machines were VMs on shared hosts, whose speeds differ by up to a factor of two, with a tunnelled
 network that runs on the VM's own core. Each figure is one run unless it lists more.
 
@@ -119,7 +119,7 @@ probes add up to 4,800 on a suspect's machine, and the retries of 200 stalled ga
 **Consecutive losses.** With fewer datagrams, the longest delays clustered at 280, 530 and 780 ms, which are multiples
 of the retry budget's 250 ms. A retry needs up to three datagrams, so at 1% loss it fails 3% of the time, and some session
 fails several times in a row. The budget that had ended the collapse now set the tail. Retries had to become more
-frequent, and therefore cheaper: [each repairs only the likely loss](../docs/client-library.md).
+frequent, and therefore cheaper: [each repairs only the likely loss](../docs/integrating/client-library.md).
 
 ### Simulation
 

@@ -1,7 +1,7 @@
 # Where the time went at `29cae89c`
 
 The main job is 400,000 requests/s of standard traffic on `benchmarks/run-lan`, with a socket per gateway. Every answer was checked.
-[Performance](../docs/performance.md) has the current figures. Unless noted, they are from `c6f5435f`, on one 32-core AMD EPYC VM with one disk. The pause between huge pages was lengthened afterwards.
+[Performance](../docs/reference/performance.md) has the current figures. Unless noted, they are from `c6f5435f`, on one 32-core AMD EPYC VM with one disk. The pause between huge pages was lengthened afterwards.
 
 ## In turn with `078302f7`
 

@@ -13,7 +13,7 @@ benchmarks/run-log floor --seconds 20                     # three writers' synch
 benchmarks/hops DIR 10                                    # latency by hop, of a running cluster
 ```
 
-Each run starts a fresh cluster with all defaults on, sends [generated load](../docs/load.md) open loop, and
+Each run starts a fresh cluster with all defaults on, sends [generated load](../docs/reference/load.md) open loop, and
 checks every answer. Latency counts from the intended send time, and a refused request counts as late.
 All processes share one AMD EPYC virtual machine and its one disk, on a host with other tenants.
 Datagrams are up to 65,000 bytes unless stated. Under load, polling threads spin on both machines.
@@ -82,7 +82,7 @@ On 32 cores, `init`, `status` and `submit` take 0.5 to 0.7 s. The first `up` tak
 ## Separate machines
 
 An earlier build ran on three 8-core machines and a gateway machine, linked by tunnels that are slower than a real network. Three hops
-and one synchronous write alone had a p99 of 7 to 51 ms there. [Scaling](../docs/scaling.md) covers several partitions.
+and one synchronous write alone had a p99 of 7 to 51 ms there. [Scaling](../docs/operating/scaling.md) covers several partitions.
 
 | Datagram | MTU | Rate | Result |
 |--:|--:|--:|---|
@@ -94,5 +94,5 @@ and one synchronous write alone had a p99 of 7 to 51 ms there. [Scaling](../docs
 
 ![Latency on 8 cores at 400,000 requests/s, with the leader killed after 10 s](latency-failover.png)
 
-[Behaviour under faults](../docs/faults.md) has every scenario. Killing Aeron Cluster's leader delayed requests
+[Behaviour under faults](../docs/reference/faults.md) has every scenario. Killing Aeron Cluster's leader delayed requests
 for 2.3 s at best, with a heartbeat timeout of 1 s.

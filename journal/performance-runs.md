@@ -177,7 +177,7 @@ A second series, on another VM, was as free of wrong answers and refusals:
 | `5851d0f4` | 1.37, 1.37, 1.43 | 2.10, 2.09, 2.22 | 3.2, 3.0, 3.9 | 3.4, 2.8, 3.6 |
 | `e5fbeddf` | 1.42, 1.48, 1.34 | 2.56, 3.06, 2.10 | 7.5, 6.7, 3.6 | 8.6, 6.5, 2.6 |
 
-A third series had no wrong answer. In its first run, `e88ffcc3` [refused 6,686 requests](bug-index-write-stalls.md) during the warm-up.
+A third series had no wrong answer. In its first run, `e88ffcc3` [refused 6,686 requests](bugs/bug-index-write-stalls.md) during the warm-up.
 
 | Build | p50 | p99 | p99.9 | Worst second's p99 |
 |---|---|---|---|---|

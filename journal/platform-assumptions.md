@@ -9,7 +9,7 @@ read the code for memory advice, CPU masks, write-back, preallocation and deleti
 
 | Assumption | What the platform does | Resolution |
 |---|---|---|
-| A failed send loses one datagram to one peer | Datagrams to an unresolved address wait in its ARP queue, and count against the socket's send buffer. Dead machines can block sends to live ones (below) | A full buffer causes [spare sockets](bug-dead-neighbors.md). `deploy/` has the kernel settings |
+| A failed send loses one datagram to one peer | Datagrams to an unresolved address wait in its ARP queue, and count against the socket's send buffer. Dead machines can block sends to live ones (below) | A full buffer causes [spare sockets](bugs/bug-dead-neighbors.md). `deploy/` has the kernel settings |
 | A process that has exited writes nothing | A direct write through io_uring outlives the process and its POSIX locks (below) | A node waits for an `flock` that such a write keeps |
 | A file that a restarted process can read is durable | fsync(2): a rename is durable only after a sync of the directory. A replica that was killed between the two reported its checkpoint | The snapshot store syncs its directory when it opens |
 | `/dev/shm` lasts until a reboot | logind.conf(5): `RemoveIPC`, on by default, deletes an ordinary user's files at logout. A restarted sequencer then needs both peers | The systemd unit uses a system user |

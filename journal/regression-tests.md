@@ -76,7 +76,7 @@ until the restart: the fault needs a later segment to be copied first.
 
 Names in lower case are chaos scenarios, and the checkers run in the simulator.
 
-| [Promise](../docs/guarantees.md) | Tests |
+| [Promise](../docs/concepts/guarantees.md) | Tests |
 |---|---|
 | P1 | `CommitTest`, `LinkConfirmationTest`, `DeferredCopyTest`, `ConfirmationTest`, `GatewayDeliveryTest`, `ConfirmationChecker`, `ModelChecker` |
 | P2 | `RequestIndexModelTest`, `RequestIdentityTest`, `RequestCommandsTest`, `RetryChecker`, `gateway-twice` |

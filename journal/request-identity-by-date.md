@@ -8,11 +8,11 @@ schedule changed. A retry that crossed such a change had another key, and each r
 | What failed | The patch | What it left |
 |---|---|---|
 | [A retry after a close executed again](request-identity.md) | Search the previous day, and answer `ambiguous_day` | Gateways had to [assume days](assumed-days.md), which a paused one got wrong |
-| [A retry after two closes executed again](bug-old-retry.md) | Two further days, and an archive with runs of an eighth of the size | [New clusters stalled](bug-index-write-stalls.md) behind its flushes |
-| [A conflict executed on the next day](bug-conflict-across-close.md) | An entry per conflict, under a second key | One more lookup for every request and kept day |
-| [A fill released another day's order](bug-ambiguous-fill.md) | Ranges of order IDs, 18 MiB | Copied on the polling thread at each checkpoint, for 1 to 29 ms |
+| [A retry after two closes executed again](bugs/bug-old-retry.md) | Two further days, and an archive with runs of an eighth of the size | [New clusters stalled](bugs/bug-index-write-stalls.md) behind its flushes |
+| [A conflict executed on the next day](bugs/bug-conflict-across-close.md) | An entry per conflict, under a second key | One more lookup for every request and kept day |
+| [A fill released another day's order](bugs/bug-ambiguous-fill.md) | Ranges of order IDs, 18 MiB | Copied on the polling thread at each checkpoint, for 1 to 29 ms |
 
-An order took up to ten lookups, and [two cases could provably not be closed](bug-dropped-days.md): a bounded state cannot
+An order took up to ten lookups, and [two cases could provably not be closed](bugs/bug-dropped-days.md): a bounded state cannot
 tell an old undated ID from a new one. So the bound must be visible, and the date must come from the sender.
 
 ## The rule

@@ -199,7 +199,7 @@ This describes `202164c2`. [Tables by date](request-identity-by-date.md) and [ba
 ### Request index
 
 A key is 96 bits of SipHash-1-3 over the account and the ID, under a secret from the log. An entry holds the key, the first
-sequence number, a 64-bit fingerprint of the values, and 64 bits of tags for the [optional parts](../docs/requests.md#retries).
+sequence number, a 64-bit fingerprint of the values, and 64 bits of tags for the [optional parts](../docs/reference/requests.md#retries).
 Two of a day's 1,000,000,000 IDs collide with a probability of 6 x 10^-12.
 
 | Part, per day | Content | Location |
@@ -234,7 +234,7 @@ Background work yields to the requests:
 
 | Event | Effect |
 |---|---|
-| A checksum or hash does not match | The file is deleted and [fetched from a peer](../docs/recovery.md#verification-of-stored-files). A corrupt entry is never reported as absent |
+| A checksum or hash does not match | The file is deleted and [fetched from a peer](../docs/internals/recovery.md#verification-of-stored-files). A corrupt entry is never reported as absent |
 | Memory does not match the state hash when it is written | The replica recovers from a checkpoint |
 | Two runs, or seven pages, wait for the disk | The replica applies no batch until one is written. Its peers continue |
 | The disk is full during a snapshot | That snapshot fails |

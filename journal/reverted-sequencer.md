@@ -42,7 +42,7 @@ A short log needs a timeout, which must follow one fixed sequence number: under 
 
 ## Reference
 
-[The second design](bug-reverted-machine.md) replaced the rules above for counting the replicas' answers.
+[The second design](bugs/bug-reverted-machine.md) replaced the rules above for counting the replicas' answers.
 
 A gateway compares the sequencers' committed state with its own confirmed replies. It closes itself with
 `decisions_lost` if the log lacks them although it is long enough, or if a serving leader's log stays too short

@@ -1,6 +1,6 @@
 # Scaling out: datagrams, skew and the slowest leader
 
-[Scaling](../docs/scaling.md) has the current figures; these predate the [current data path](two-core-capacity.md). All machines were VMs on shared hosts, with a tunnelled
+[Scaling](../docs/operating/scaling.md) has the current figures; these predate the [current data path](two-core-capacity.md). All machines were VMs on shared hosts, with a tunnelled
 network that runs on the VM's own cores and an MTU of 9,000. Each figure is one run unless it lists more.
 
 ## Roofline

@@ -164,9 +164,9 @@ A regression seed's history changes with any timing, so each product bug needs a
 | 213,777 | `RejoinTest.newerCheckpointIsLoadedWithoutTheReloadDelay` | Yes |
 | 314,726 | `CorruptFileTest.restartedReplicaReplacesACorruptFileThatItsLoadAccepted` | Yes |
 | 508,997 | `CheckpointSelectionTest.miscomputedLocalCheckpointIsNeverLoaded` | Yes |
-| 720,198; [1257](bug-checkpoint-timers-restart.md) | `RegressionScenarioTest` | Yes |
+| 720,198; [1257](bugs/bug-checkpoint-timers-restart.md) | `RegressionScenarioTest` | Yes |
 | 730,148 | `LostAttemptCheckTest` | Yes |
-| [1229](bug-audit-silent-damage.md) | `AuditRecordSimulationTest` | Yes |
+| [1229](bugs/bug-audit-silent-damage.md) | `AuditRecordSimulationTest` | Yes |
 
 Seeds 115, 1415, 1760 and 415,424 were defects of the test code.
 

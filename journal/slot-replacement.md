@@ -79,7 +79,7 @@ A spare runs `orderpipe up cluster --host d`, or `orderpipe supervise cluster d`
 like every other machine. While idle it has one process, the supervisor, which sends and receives nothing.
 
 When no sequencer has heard from a node for `refill_delay_seconds`, the leader moves its slot to the spare
-that runs the fewest nodes. It skips spares that do not answer, that run `max_nodes_per_spare` nodes, that [lack the memory](../docs/limits.md#memory), or
+that runs the fewest nodes. It skips spares that do not answer, that run `max_nodes_per_spare` nodes, that [lack the memory](../docs/reference/limits.md#memory), or
 that share a machine or failure domain with another node of the group. If none is left, it logs a warning
 and tries again after 10 s.
 
@@ -132,7 +132,7 @@ different peer. Four rules exclude that:
 
 ### Slot datagrams
 
-Messages about [replacements](../docs/replacement.md) share the UDP ports, but name no slot and have no counter.
+Messages about [replacements](../docs/operating/replacement.md) share the UDP ports, but name no slot and have no counter.
 
     0x53 | clusterId (8) | partition (2) | principal (2) | type (1) | fields | tag (16)
 

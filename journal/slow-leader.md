@@ -85,7 +85,7 @@ follower active at 2.4, gateways informed at 3.5, first commit at 6 to 9, and an
 detection cost more than a needless view change. The connection probe gained nothing for a kill, probably because Linux frees a
 process's memory before it closes its sockets.
 
-Three alternating runs each, with the command of [the manual](../docs/faults.md). The changes ran together, but each row depends mostly on one.
+Three alternating runs each, with the command of [the manual](../docs/reference/faults.md). The changes ran together, but each row depends mostly on one.
 
 | Change | Figure, ms | Before | After |
 |---|---|---|---|

@@ -7,7 +7,7 @@ full rate, take over within 2 s, and later serve as the child of a [split](split
 
 | Option | Verdict |
 |---|---|
-| One process that stores the log and runs the three stages; three of them become a partition | Not built. A promotion would start 12 JVMs and load the state, which takes 5 s with a small state (docs/recovery.md). It also needs a second runtime |
+| One process that stores the log and runs the three stages; three of them become a partition | Not built. A promotion would start 12 JVMs and load the state, which takes 5 s with a small state (docs/internals/recovery.md). It also needs a second runtime |
 | A 12-node partition with its own log, which renumbers the primary's requests and adds its own control entries | Impossible. Every record takes a sequence number, which is part of a decision, and the reply stage hashes the stream's digest |
 | A 12-node partition with the same log, whose control entries the primary logs for it | Not built. A standby could not rewind while the link is down, and a checkpoint that it proposes can be deleted before the proposal returns |
 | **A 12-node partition with the same log and no entry of its own** | Chosen. Only its leader differs: `Learner` instead of `Leader`. Replication, recovery, the audit record and the feed are unchanged |
@@ -50,7 +50,7 @@ The cost is the time: at the measured 720,000/s, an hour at 400,000/s takes abou
 ## Timelines do not replace the audit's proof
 
 The plan was to delete `HistorySelection` once files name their timeline. The counterexample is in
-[the bug that added it](bug-audit-unproved-history.md): when all disks return to an old copy, no node knows of a loss, so nobody starts a
+[the bug that added it](bugs/bug-audit-unproved-history.md): when all disks return to an old copy, no node knows of a loss, so nobody starts a
 timeline, and the lost and the new rows have the same one. The files of earlier releases have none either. Only the hash chain tells those
 apart, and the same holds for the digest in a feed position. So timelines appear as rows, and in ExecIDs, which had nothing else.
 

@@ -21,7 +21,7 @@ Memory is not part of the profile. It limits the open orders, so it is a reporte
 ### Tuning profiles
 
 Each node selects a profile at its start, and logs its values at level `DEBUG`. `status` shows the name, and
-[`[tuning]`](../docs/configuration.md#clustertoml) overrides it. Set `shared` if other programs need the machine's cores.
+[`[tuning]`](../docs/reference/configuration.md#clustertoml) overrides it. Set `shared` if other programs need the machine's cores.
 
 | Profile | Machine | Under load |
 |---|---|---|

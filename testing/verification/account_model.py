@@ -1,4 +1,4 @@
-"""The business rules of docs/trading.md for one credit account."""
+"""The business rules of docs/reference/trading.md for one credit account."""
 
 from generate import MAX_INT64
 from request_fields import Request

@@ -9,7 +9,8 @@ from check import print_verdict
 from record_files import Violation, read_samples
 
 MIB = 2**20
-# The defaults in docs/configuration.md, docs/deployment.md and docs/storage.md.
+# The defaults in docs/reference/configuration.md, docs/operating/deployment.md and
+# docs/internals/storage.md.
 IDLE_NODE_MIB = 150
 RING_MIB = 64
 RECEIVE_WINDOW_MIB = 256

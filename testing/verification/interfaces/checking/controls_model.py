@@ -1,4 +1,4 @@
-"""The kill switches and order limits of docs/operations.md, for one partition."""
+"""The kill switches and order limits of docs/operating/operations.md, for one partition."""
 
 from request_fields import Fields, Request, format_money, parse_money
 

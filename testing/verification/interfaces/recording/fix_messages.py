@@ -1,4 +1,4 @@
-"""Converts between observations and the FIX application messages of docs/fix-orders.md."""
+"""Converts between observations and the FIX messages of docs/integrating/fix-orders.md."""
 
 import re
 from decimal import Decimal

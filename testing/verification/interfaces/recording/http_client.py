@@ -1,4 +1,4 @@
-"""A client of the HTTP API of docs/gateway.md."""
+"""A client of the HTTP API of docs/integrating/gateway.md."""
 
 import base64
 import contextlib

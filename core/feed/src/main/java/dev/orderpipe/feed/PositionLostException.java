@@ -14,6 +14,6 @@ public final class PositionLostException extends IOException {
         "the position at sequence number "
             + sequence
             + " belongs to a history that the cluster has lost. Reconcile the received events with"
-            + " the audit, and resume from a position that survived; see docs/feed.md");
+            + " the audit, and resume from a position that survived; see docs/integrating/feed.md");
   }
 }

@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a sequencer's audit record, and serves the feed from it. It runs on the sequencer's polling
- * thread, which only copies entries and sends the live streams; docs/audit.md describes the design.
+ * thread, which only copies entries and sends the live streams; docs/operating/audit.md describes
+ * the design.
  */
 public final class Recorder implements Agent, AuditRecord, MessageHandler {
   private static final Logger LOG = LoggerFactory.getLogger(Recorder.class);

@@ -202,7 +202,7 @@ final class Recovery implements Agent {
   /** No peer's copy is smaller, but a later checkpoint can be. */
   void onMemoryShortage(InsufficientMemoryException shortage) {
     if (memoryShortage == null) {
-      LOG.error("{} has {}. Add memory; see docs/limits.md", self, shortage.getMessage());
+      LOG.error("{} has {}. Add memory; see docs/reference/limits.md", self, shortage.getMessage());
     }
     memoryShortage = shortage.getMessage();
     targetUnobtainable = true;

@@ -35,7 +35,7 @@ import java.util.concurrent.TimeUnit;
 final class Leader implements LogAppender {
   /**
    * A log write takes at least one block, and a full disk leaves only the preallocated segments.
-   * See journal/bug-two-full-disks.md.
+   * See journal/bugs/bug-two-full-disks.md.
    */
   private static final long LOW_DISK_ROUND_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
 

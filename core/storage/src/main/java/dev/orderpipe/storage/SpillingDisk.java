@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A disk on which certain new files continue in a {@link ReserveFile} once it is full. A spilled
  * file is not durable until {@link #persistFile}, whatever was synced. See
- * journal/bug-two-full-disks.md.
+ * journal/bugs/bug-two-full-disks.md.
  */
 final class SpillingDisk implements Disk {
   /** With less free space, a failed write counts as one to a full disk. */

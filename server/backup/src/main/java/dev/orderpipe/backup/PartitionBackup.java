@@ -25,7 +25,10 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 
-/** One partition's part of a backup directory, locked while it is open. See docs/backup.md. */
+/**
+ * One partition's part of a backup directory, locked while it is open. See
+ * docs/operating/backup.md.
+ */
 final class PartitionBackup implements Closeable {
   private static final String POINT_NAME = "restore-point";
   private static final String RETAINED_NAME = "first-retained-sequence";

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what the requests of a release imply for a request that this build has not seen. None
- * that the release would have recognized is executed again. {@code docs/formats.md} states the
- * rules.
+ * that the release would have recognized is executed again. {@code docs/internals/formats.md}
+ * states the rules.
  *
  * <p>The release's open day counts as the date {@link Upgrade#lastDay}, and stays open until the
  * next {@code EndOfDay}. Its orders are undated in the risk stage.

@@ -33,7 +33,7 @@ class RevertedMachineTest {
   private static final Duration SERVICE_DURATION = Duration.ofSeconds(3);
   private static final Duration OUTAGE_DURATION = Duration.ofSeconds(3);
   private static final String INDISTINGUISHABLE_FROM_REVERT =
-      "No running node can tell this from a revert; see journal/bug-reverted-machine.md";
+      "No running node can tell this from a revert; see journal/bugs/bug-reverted-machine.md";
   private static final double STOPPED_CLOCK_RATE = 1e-6;
 
   private final Simulation simulation = new Simulation(1);
@@ -133,7 +133,8 @@ class RevertedMachineTest {
 
   @Test
   @KnownIssue(
-      cause = "No running node can tell this from a crash; see journal/bug-reverted-machine.md",
+      cause =
+          "No running node can tell this from a crash; see journal/bugs/bug-reverted-machine.md",
       failure = "LogChecker: sequencer-. has another entry")
   void losesNothingIfAMachineIsRevertedByLessThanTwoSeconds() throws IOException {
     resumeFollowerFromSnapshot(
@@ -235,7 +236,7 @@ class RevertedMachineTest {
 
   @Test
   @KnownIssue(
-      cause = "The offset counts as a revert; see journal/bug-clock-offset-blocks-restart.md",
+      cause = "The offset counts as a revert; see journal/bugs/bug-clock-offset-blocks-restart.md",
       failure = "a leader after the outage")
   void continuesWithoutAMachineAfterASequencerRestartWithAClockOffsetOfThreeSeconds() {
     assertContinuesAfterSequencerRestart(Duration.ofSeconds(-3));

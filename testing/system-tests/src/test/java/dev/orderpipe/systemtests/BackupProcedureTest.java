@@ -14,7 +14,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/backup.md for clients, for a gap in the audit record, and for several machines. */
+/**
+ * Follows docs/operating/backup.md for clients, for a gap in the audit record, and for several
+ * machines.
+ */
 class BackupProcedureTest {
   private static final List<String> NEW_HOSTS = List.of("127.0.0.2", "127.0.0.3", "127.0.0.4");
 

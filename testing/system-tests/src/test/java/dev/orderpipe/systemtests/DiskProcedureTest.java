@@ -19,7 +19,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/recovery.md and docs/audit.md for erased disks and full audit records. */
+/**
+ * Follows docs/internals/recovery.md and docs/operating/audit.md for erased disks and full audit
+ * records.
+ */
 class DiskProcedureTest {
   @TempDir private Path directory;
   private ClusterFixture fixture;

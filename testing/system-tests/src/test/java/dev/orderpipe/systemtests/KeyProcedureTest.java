@@ -28,7 +28,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows each procedure of docs/security.md. Every machine has a cluster directory of its own. */
+/**
+ * Follows each procedure of docs/operating/security.md. Every machine has a cluster directory of
+ * its own.
+ */
 @Timeout(400)
 class KeyProcedureTest {
   private static final List<String> HOSTS = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/replacement.md, with a separate cluster directory for the new machine. */
+/** Follows docs/operating/replacement.md, with a separate cluster directory for the new machine. */
 class ReplacementProcedureTest {
   private static final List<String> HOSTS = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
   private static final String NEW_HOST = "127.0.0.4";

@@ -25,7 +25,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/upgrading.md on three hosts, while a gateway of the old build sends deposits. */
+/**
+ * Follows docs/operating/upgrading.md on three hosts, while a gateway of the old build sends
+ * deposits.
+ */
 class RollingUpgradeTest {
   private static final List<String> HOSTS = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
 

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Follows "Splitting a partition" in docs/scaling.md, with a client that keeps its first
+ * Follows "Splitting a partition" in docs/operating/scaling.md, with a client that keeps its first
  * configuration.
  */
 class SplitProcedureTest {

@@ -21,7 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Follows each procedure of docs/standby.md, with a gateway and a subscriber that never restart.
+ * Follows each procedure of docs/operating/standby.md, with a gateway and a subscriber that never
+ * restart.
  */
 class StandbyProcedureTest {
   private static final String WITHDRAWAL = "{'account':5,'id':'W','amount':40}";

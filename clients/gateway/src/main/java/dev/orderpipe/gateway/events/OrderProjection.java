@@ -31,8 +31,9 @@ import java.util.stream.LongStream;
 
 /**
  * Turns decided records into the events of a book's orders, by "An order's life" in
- * docs/trading.md. It decides nothing: every record has its decision. A record changes only an
- * order whose last event precedes it, so applying records again has no effect. Not thread-safe.
+ * docs/reference/trading.md. It decides nothing: every record has its decision. A record changes
+ * only an order whose last event precedes it, so applying records again has no effect. Not
+ * thread-safe.
  */
 final class OrderProjection {
   /** Decides which new orders enter the book. */

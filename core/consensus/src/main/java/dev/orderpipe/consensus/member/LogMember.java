@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A member of the replicated log. It handles the messages of the other members and the node's bulk
- * requests. docs/replicated-log.md describes the protocol.
+ * requests. docs/internals/replicated-log.md describes the protocol.
  */
 public final class LogMember
     implements ReplicatedLog, MessageHandler, Network.BulkHandler, Closeable {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Sends this member's entries and statuses to both peers. No commit waits for a peer that is far
  * behind, and each round costs it three datagrams. So that peer gets several rounds in one packet,
  * and only the last status, which leaves it the processor time to catch up. See
- * journal/bug-saturated-rejoin.md.
+ * journal/bugs/bug-saturated-rejoin.md.
  */
 public final class Broadcaster {
   /** Far more entries than arrive during {@link #MAX_DEFERRAL_NS}. */

@@ -141,7 +141,8 @@ class LossMatrixTest {
 
   @Test
   @KnownIssue(
-      cause = "general loss can fall on one node by chance; see journal/bug-loss-attribution.md",
+      cause =
+          "general loss can fall on one node by chance; see journal/bugs/bug-loss-attribution.md",
       failure = "expected: 0 but was: [1-9]$")
   void toleratesEveryPeriodOfGeneralLoss() {
     assertThat(countPeriodsWithAFault(/* periodCount= */ 6000)).isZero();

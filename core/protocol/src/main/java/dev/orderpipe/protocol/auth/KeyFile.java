@@ -22,7 +22,7 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
 /**
- * One key file, in a format of docs/formats.md.
+ * One key file, in a format of docs/internals/formats.md.
  *
  * @param defaultPrincipal the holder of a file that has only a key, as a new cluster's files do
  */

@@ -14,7 +14,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A snapshot: the files that hold a stage's state at {@code position}. See docs/recovery.md. */
+/**
+ * A snapshot: the files that hold a stage's state at {@code position}. See
+ * docs/internals/recovery.md.
+ */
 public record Manifest(StreamPosition position, long stateHash, List<StoredFile> files) {
   public Manifest {
     files = List.copyOf(files);

@@ -14,9 +14,9 @@ import dev.orderpipe.storage.index.RequestIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Classifies a request as new, retry or conflict; {@code docs/requests.md} states the rules. The
- * request's epoch day is the ID of its table in the index, so undated requests share the table 0. A
- * record whose output is not replaced reaches the risk stage as planned.
+ * Classifies a request as new, retry or conflict; {@code docs/reference/requests.md} states the
+ * rules. The request's epoch day is the ID of its table in the index, so undated requests share the
+ * table 0. A record whose output is not replaced reaches the risk stage as planned.
  */
 final class IdentityRules {
   static final int PERMANENT_TABLE = TradingDays.NONE;

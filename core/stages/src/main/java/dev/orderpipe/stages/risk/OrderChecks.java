@@ -9,9 +9,9 @@ import dev.orderpipe.protocol.record.InstrumentStatus;
 import dev.orderpipe.protocol.record.Side;
 
 /**
- * The checks 3 to 17 of {@code docs/trading.md}, which an order and a replace share. The account is
- * selected in {@link Accounts} and the symbol in {@link Instruments}. Only {@link #countOrder}
- * changes the state.
+ * The checks 3 to 17 of {@code docs/reference/trading.md}, which an order and a replace share. The
+ * account is selected in {@link Accounts} and the symbol in {@link Instruments}. Only {@link
+ * #countOrder} changes the state.
  */
 final class OrderChecks {
   private static final long BASIS_POINTS_PER_UNIT = 10_000;

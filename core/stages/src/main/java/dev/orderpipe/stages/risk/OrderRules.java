@@ -25,7 +25,7 @@ import dev.orderpipe.protocol.record.TimeInForce;
 
 /**
  * Decides the orders, cancels and replaces of the account that is selected in {@link Accounts}; see
- * {@code docs/trading.md}.
+ * {@code docs/reference/trading.md}.
  */
 final class OrderRules {
   private final Setting maxOpenOrders;

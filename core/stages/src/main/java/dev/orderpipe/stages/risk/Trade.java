@@ -8,8 +8,8 @@ import dev.orderpipe.stages.table.LongTable;
 
 /**
  * Plans what a fill or a bust does to the selected account's money and positions, and then applies
- * it. The symbol is selected in {@link Instruments}. The table in {@code docs/trading.md} has the
- * rules.
+ * it. The symbol is selected in {@link Instruments}. The table in {@code docs/reference/trading.md}
+ * has the rules.
  */
 final class Trade {
   private final Accounts accounts;

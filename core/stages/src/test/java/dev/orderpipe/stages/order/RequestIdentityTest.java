@@ -3,7 +3,10 @@ package dev.orderpipe.stages.order;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
-/** The identity rule of {@code docs/requests.md}. {@link IdentityTable} describes the columns. */
+/**
+ * The identity rule of {@code docs/reference/requests.md}. {@link IdentityTable} describes the
+ * columns.
+ */
 class RequestIdentityTest {
   @Test
   void equalValuesGetTheOriginalDecisionAndOthersAConflict() throws IOException {

@@ -15,7 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes a gateway's lost decisions to a request file in {@code directory}; see docs/standby.md.
+ * Writes a gateway's lost decisions to a request file in {@code directory}; see
+ * docs/operating/standby.md.
  */
 record LostDecisionWriter(Path directory, int gatewayId) implements Consumer<DataLoss> {
   private static final Logger LOG = LoggerFactory.getLogger(LostDecisionWriter.class);

@@ -14,7 +14,7 @@ import java.util.List;
  * that one was executed: the {@link RetainedDays} of the index, and its archive, which never drops
  * an entry. An archive entry's key covers the account, the ID and the values, and its fingerprint
  * is the trading day. Only the first order with an ID has the values in its tags instead, so that a
- * fill finds it. See journal/bug-old-retry.md and journal/bug-dropped-days.md.
+ * fill finds it. See journal/bugs/bug-old-retry.md and journal/bugs/bug-dropped-days.md.
  */
 final class EarlierRequests {
   static final int NO_DAY = 0;

@@ -9,7 +9,7 @@ import java.io.IOException;
  * A bounded summary of the order IDs that the archive lacks. An ID is a prefix and a number, and an
  * entry has the lowest and the highest number of one prefix. An account's set of entries keeps its
  * shortest prefixes, so that random IDs displace no counter. The other prefixes go to sets that all
- * accounts share, which again keep the shortest. See journal/bug-all-fills-late.md.
+ * accounts share, which again keep the shortest. See journal/bugs/bug-all-fills-late.md.
  */
 final class OrderIdRanges {
   private static final int ACCOUNT_SET_COUNT = 1 << 16;

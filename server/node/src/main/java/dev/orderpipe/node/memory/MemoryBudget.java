@@ -10,8 +10,8 @@ import java.util.Set;
 /**
  * Divides a machine's memory among its nodes, so that all their structures can be full at once.
  * Each first gets its minimum. The rings and windows get at most half of the surplus, the request
- * indexes at most half of the rest, and the risk stage's tables the remainder. docs/limits.md has
- * examples.
+ * indexes at most half of the rest, and the risk stage's tables the remainder.
+ * docs/reference/limits.md has examples.
  */
 public final class MemoryBudget {
   /** The window buffers the stream while a replica loads a snapshot. Only a backlog uses memory. */

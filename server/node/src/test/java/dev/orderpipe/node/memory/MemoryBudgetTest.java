@@ -34,7 +34,10 @@ class MemoryBudgetTest {
     assertThat(budget.getOpenOrderCapacity()).isGreaterThan(300_000);
   }
 
-  /** docs/limits.md rounds these to two digits. The accounts take the room of 320,000 orders. */
+  /**
+   * docs/reference/limits.md rounds these to two digits. The accounts take the room of 320,000
+   * orders.
+   */
   @ParameterizedTest
   @CsvSource({
     "4, 4, 3300000, 180000000",

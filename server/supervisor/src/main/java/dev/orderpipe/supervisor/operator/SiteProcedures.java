@@ -22,8 +22,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The operator's procedures of docs/standby.md at the site of {@code cluster}. Each is safe to
- * repeat.
+ * The operator's procedures of docs/operating/standby.md at the site of {@code cluster}. Each is
+ * safe to repeat.
  */
 public record SiteProcedures(Cluster cluster, Duration timeout) {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
@@ -91,7 +91,7 @@ public record SiteProcedures(Cluster cluster, Duration timeout) {
     runPlan(Plan.seal(), "is not sealed; repeat the command");
     return successor.runPlan(
         Plan.waitUntil(status -> status.getRole() == SiteRole.PRIMARY && status.available()),
-        "has not taken over from the sealed site; see docs/standby.md");
+        "has not taken over from the sealed site; see docs/operating/standby.md");
   }
 
   /** Makes this site the primary without the other one, and returns its statuses by partition. */

@@ -16,8 +16,8 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rules of {@code docs/trading.md} for one partition, written from that page alone. It shares
- * no code with the stages. It takes requests whose keys are new, in the order of the log.
+ * The rules of {@code docs/reference/trading.md} for one partition, written from that page alone.
+ * It shares no code with the stages. It takes requests whose keys are new, in the order of the log.
  */
 public final class BrokerModel {
   private final Long2ObjectHashMap<ModelAccount> accounts = new Long2ObjectHashMap<>();

@@ -6,7 +6,7 @@ import dev.orderpipe.workload.RequestValues;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
-/** The fill records of docs/trading.md: what recent fills did to a short position. */
+/** The fill records of docs/reference/trading.md: what recent fills did to a short position. */
 final class ModelShortFills {
   private static final int MAX_RECORD_COUNT = 65_536;
 

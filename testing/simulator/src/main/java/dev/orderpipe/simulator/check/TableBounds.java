@@ -6,8 +6,8 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * When a table of {@code docs/limits.md} may be full. Rows are freed at no specified time, so it
- * counts all that requests could ever have taken.
+ * When a table of {@code docs/reference/limits.md} may be full. Rows are freed at no specified
+ * time, so it counts all that requests could ever have taken.
  */
 public final class TableBounds {
   /** The least limit of positions and instruments. */

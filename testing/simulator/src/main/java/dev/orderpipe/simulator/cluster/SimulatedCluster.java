@@ -121,7 +121,9 @@ public final class SimulatedCluster {
     }
   }
 
-  /** Returns the open orders that fit beside the accounts, by the rule of docs/limits.md. */
+  /**
+   * Returns the open orders that fit beside the accounts, by the rule of docs/reference/limits.md.
+   */
   private long computeMemoryLimit(int partition) {
     long capacity = spec.getSettings(partition, Role.RISK).replica().tableCapacity().getAsLong();
     long accountRows = config.accountCount() / config.getPartitionCount() + 100_000;

@@ -26,7 +26,7 @@ public final class FieldPolicy {
           FIX44Tags.PossResend,
           FIX44Tags.OrigSendingTime);
 
-  /** docs/fix-orders.md lists these. {@link AuditFields} reads some of them. */
+  /** docs/integrating/fix-orders.md lists these. {@link AuditFields} reads some of them. */
   private static final List<Integer> INFORMATIONAL_TAGS =
       List.of(
           FIX44Tags.SenderSubID,

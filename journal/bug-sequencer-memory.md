@@ -1,38 +1,0 @@
-# Sequencers exceeded their memory budget
-
-**Found by** the independent check (a model): 547 to 629 MiB at 75,000 requests/s, against its limit of 430.
-
-**Cause.** A `dedicated` sequencer of 587 MiB had 150 outside the heap. The heap held a ring of 192 MiB, 45 of other
-buffers, the [warm-up's pipeline](bug-warm-up-leak.md), a relocation reserve of 64, and garbage, which could grow to 384.
-
-**Fix.** The ring exceeds `ring_mib` only as far as 6 s of the log need. A sequencer collects after 48 MiB of growth,
-and takes no reserve. The warm-up's nine rings have 2 MiB each instead of 16.
-
-| Build, with 12 nodes on 8 busy cores and no fault | Offered per second | Peaks in MiB, one run each |
-|---|--:|---|
-| Before | 40,000 | 583, 590, 587 |
-| No leak, the smaller ring, earlier collections | 40,000 | 448, 451, 432 |
-| Also the smaller warm-up, without a reserve during it | 75,000 | 430, 415, 464 |
-
-The reserve was then removed. The first version also refused to start if the budget's ring was below `ring_mib`.
-
-**What remains.** At 400,000 requests/s the ring is full. After 30 s, the peaks of nine sequencers were 415 to 452 MiB,
-and those of `5851d0f4` 414 to 447.
-
-**Cost.** The leader collects more often, which may explain the [slower worst seconds](performance-runs.md#the-cost-of-the-fixes-since-5851d0f4).
-At lower rates, an order replica falls off the ring sooner.
-
-**Tests.** `RingSizerTest`, `RingGrowthTest` and `CollectionScheduleTest.sequencerCollectsOutOfTurnAfterAGrowthOf48Mib`.
-
-## The ring's minimum
-
-The fixed schedule later found 465 MiB, in the only sequencer that had run since its warm-up. A shortened schedule of 100 s gave 416 MiB for that one, with native memory tracking:
-
-| Part | MiB | |
-|---|--:|---|
-| Heap, resident | 227 | 260 were committed, and 122 live: the ring 64, the log's cache 16, the audit's ring 8. The rest is garbage, and ZGC's pages of 32 MiB |
-| Other private memory | 123 | A restarted process has 70. The warm-up compiles all four roles |
-| Shared files | 53 | The class data archive and the JVM |
-
-So only the heap had room. At 75,000 requests/s, 64 MiB hold 16 s, although 6 s suffice at every higher rate. A sequencer's ring now starts at half of `ring_mib`, and grows as before.
-A quarter would not outlast an isolation of 6 s. The warm-up alone peaks at 386 to 409 MiB, of which 55 are the compilers' scratch memory.

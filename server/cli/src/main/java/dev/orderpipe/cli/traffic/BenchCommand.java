@@ -18,6 +18,7 @@ import dev.orderpipe.workload.load.LoadScope;
 import dev.orderpipe.workload.replay.Replay;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -76,6 +77,12 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Also list the delays of the nodes and the generator, with their causes.")
   private boolean printLongCycles;
 
+  @Option(
+      names = "--partition-series",
+      paramLabel = "FILE",
+      description = "Write each partition's mean and maximum latency by second to this CSV file.")
+  private @Nullable Path partitionSeriesFile;
+
   @ArgGroup(exclusive = false, heading = "From several machines, with the same other options:%n")
   private @Nullable ShareOptions shareOptions;
 
@@ -95,6 +102,7 @@ public final class BenchCommand implements Callable<Integer> {
           "--end-of-day-at must be from 0 to " + (seconds - 1) + ", but is " + endOfDaySecond);
     }
     options.checkSeriesWritable();
+    SeriesOption.checkWritable(partitionSeriesFile);
     PrintWriter output = spec.commandLine().getOut();
     output.printf(
         "Funding accounts %s, then sending through gateways %s with seed %d.%n",
@@ -124,6 +132,9 @@ public final class BenchCommand implements Callable<Integer> {
       output.println(result.formatText());
       output.println(settings + " " + progress.formatUsage() + " " + result.formatKeyValues());
       options.writeSeriesIfRequested(result.latency());
+      if (partitionSeriesFile != null) {
+        result.partitionSeries().writeTo(partitionSeriesFile);
+      }
       return 0;
     } catch (SessionRefusedException e) {
       throw TakeOverOption.explainRefusal(e);

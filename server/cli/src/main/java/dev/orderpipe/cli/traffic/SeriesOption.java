@@ -15,13 +15,15 @@ final class SeriesOption {
       description = "Write the figures of each measured second to this CSV file.")
   private @Nullable Path seriesFile;
 
-  /** Does not open a pipe, because closing it would end its reader. */
   void checkWritable() throws IOException {
-    if (seriesFile != null
-        && (!Files.exists(seriesFile)
-            || Files.isRegularFile(seriesFile)
-            || Files.isDirectory(seriesFile))) {
-      new OutputFile(seriesFile).close();
+    checkWritable(seriesFile);
+  }
+
+  /** Does not open a pipe, because closing it would end its reader. */
+  static void checkWritable(@Nullable Path file) throws IOException {
+    if (file != null
+        && (!Files.exists(file) || Files.isRegularFile(file) || Files.isDirectory(file))) {
+      new OutputFile(file).close();
     }
   }
 

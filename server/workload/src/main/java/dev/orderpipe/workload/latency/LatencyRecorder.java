@@ -50,6 +50,10 @@ public final class LatencyRecorder {
     return new LatencyRecorder(warmUpSeconds, Duration.ofNanos(timeoutNs), _ -> {});
   }
 
+  public PartitionSeries createPartitionSeries() {
+    return new PartitionSeries(warmUpSeconds);
+  }
+
   /** The listener receives each measured second when it is complete. */
   public void setHistogramListener(Consumer<SecondHistogram> newListener) {
     histogramListener = newListener;

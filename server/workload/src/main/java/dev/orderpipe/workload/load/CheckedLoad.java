@@ -18,6 +18,7 @@ import dev.orderpipe.workload.generator.GeneratedRequest;
 import dev.orderpipe.workload.generator.Range;
 import dev.orderpipe.workload.history.Answer;
 import dev.orderpipe.workload.latency.LatencyRecorder;
+import dev.orderpipe.workload.latency.PartitionSeries;
 import dev.orderpipe.workload.model.AccountSnapshot;
 import dev.orderpipe.workload.send.GatewayGroup;
 import java.io.IOException;
@@ -45,6 +46,7 @@ final class CheckedLoad {
   private final HistoryChecker checker;
   private final FinalStateAudit finalStates;
   private final LatencyRecorder latencies;
+  private final PartitionSeries partitionSeries;
 
   /** For the gateway that sends only cold retries, whose latency is reported apart. */
   private final @Nullable LatencyRecorder coldLatencies;
@@ -65,6 +67,7 @@ final class CheckedLoad {
     this.state = state;
     this.maps = maps;
     this.latencies = latencies;
+    partitionSeries = latencies.createPartitionSeries();
     coldLatencies = state.workload().getColdGatewayId() == 0 ? null : latencies.createEmptyCopy();
     timedRequest = new GeneratedRequest(state.workload());
     defersCheck =
@@ -175,6 +178,7 @@ final class CheckedLoad {
     return new LoadResult(
         latencies.finishReport(),
         coldLatencies == null ? null : coldLatencies.finishReport(),
+        partitionSeries,
         checker.finishCheck());
   }
 
@@ -256,6 +260,7 @@ final class CheckedLoad {
             : latencies;
     if (answer.getReason().hasSequence()) {
       recorder.recordDecided(sendTimeNs, answer.getTimeNs());
+      partitionSeries.recordDecided(answer.getPartition(), sendTimeNs, answer.getTimeNs());
     } else if (outcome == Outcome.REFUSED) {
       recorder.recordRefused(sendTimeNs);
     } else {

@@ -2,6 +2,7 @@ package dev.orderpipe.workload.load;
 
 import dev.orderpipe.workload.check.CheckSummary;
 import dev.orderpipe.workload.latency.LatencyReport;
+import dev.orderpipe.workload.latency.PartitionSeries;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param coldLatency of the gateway that sent only cold retries, which {@code latency} excludes
  */
 public record LoadResult(
-    LatencyReport latency, @Nullable LatencyReport coldLatency, CheckSummary check) {
+    LatencyReport latency,
+    @Nullable LatencyReport coldLatency,
+    PartitionSeries partitionSeries,
+    CheckSummary check) {
   public String formatText() {
     return String.format(
         Locale.ROOT,

@@ -59,7 +59,7 @@ final class Announcer {
   /** Returns whether a learner's log waits for the reports on its newest checkpoint. */
   boolean awaitsCopiedCheckpoint() {
     return !committed.getSites().isDeciding()
-        && committed.getCheckpointIndex() != committed.getStableCheckpoint().index();
+        && committed.getCheckpoints().getNewestIndex() != committed.getCheckpoints().getStable().index();
   }
 
   boolean isAuditRecordAtLimit() {
@@ -70,7 +70,7 @@ final class Announcer {
   void sendReport(boolean caughtUp, boolean lowDisk) {
     auditRecord.setInheritedSequence(committed.getInheritedSequence());
     auditRecord.onPartitionState(
-        committed.getStableCheckpoint().index(),
+        committed.getCheckpoints().getStable().index(),
         Math.max(log.getCommitIndex(), monitor.getMajorityIndex(Role.SEQUENCER)),
         caughtUp && !monitor.isIsolated(),
         monitor.hasLowDisk());
@@ -103,10 +103,10 @@ final class Announcer {
   }
 
   void sendClusterState(boolean available) {
-    StableCheckpoint stable = committed.getStableCheckpoint();
+    StableCheckpoint stable = committed.getCheckpoints().getStable();
     StoredCheckpoint order =
         Objects.requireNonNullElse(
-            monitor.findMajorityCheckpoint(Role.ORDER, committed.getCheckpointIndex()),
+            monitor.findMajorityCheckpoint(Role.ORDER, committed.getCheckpoints().getNewestIndex()),
             StoredCheckpoint.NONE);
     clusterState
         .view(log.getView())
@@ -114,10 +114,10 @@ final class Announcer {
         .lastSequence(committed.getLastSequence())
         .available(Flags.encode(available))
         .epoch(monitor.getEpoch())
-        .checkpointIndex(committed.getCheckpointIndex())
+        .checkpointIndex(committed.getCheckpoints().getNewestIndex())
         .standby(Flags.encode(!committed.getSites().isPrimary()))
         .stableIndex(stable.index())
-        .fallbackIndex(committed.getFallbackCheckpoint().index())
+        .fallbackIndex(committed.getCheckpoints().getFallback().index())
         .stableLogDigest(stable.logDigest())
         .putStableDigests(
             stable.digests().order(), stable.digests().risk(), stable.digests().reply())

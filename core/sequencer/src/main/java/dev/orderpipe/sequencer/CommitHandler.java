@@ -132,7 +132,7 @@ final class CommitHandler {
         state.getSites().getMap().primary().exists() || state.getSplits().getVersion() != 0;
     if (epoch > monitor.getEpoch() && mayHaveCopied) {
       monitor.setEpoch(epoch);
-      restartStream(state.getStableCheckpoint().index(), state.getStableCheckpoint().logDigest());
+      restartStream(state.getCheckpoints().getStable().index(), state.getCheckpoints().getStable().logDigest());
     }
   }
 
@@ -145,7 +145,7 @@ final class CommitHandler {
   }
 
   private void applySideEffects(long index, ControlRecord record) {
-    StableCheckpoint stable = state.getStableCheckpoint();
+    StableCheckpoint stable = state.getCheckpoints().getStable();
     switch (record) {
       case SessionOpened opened -> clients.notifyClient(opened.sessionId());
       case MembershipChanged _ -> applyMembership();
@@ -181,8 +181,8 @@ final class CommitHandler {
   }
 
   private void trimLog() {
-    StableCheckpoint stable = state.getStableCheckpoint();
-    StableCheckpoint fallback = state.getFallbackCheckpoint();
+    StableCheckpoint stable = state.getCheckpoints().getStable();
+    StableCheckpoint fallback = state.getCheckpoints().getFallback();
     StableCheckpoint oldest = fallback.index() < stable.index() ? fallback : stable;
     log.trim(oldest.index());
     emitter.setStableCheckpointIndex(stable.index());

@@ -98,7 +98,7 @@ public final class RestorePointServer {
 
   /** The log of a restored cluster starts with a snapshot that is stable already. */
   void recordBase(long index, byte[] snapshot, SequencerState state) {
-    StableCheckpoint checkpoint = state.getStableCheckpoint();
+    StableCheckpoint checkpoint = state.getCheckpoints().getStable();
     seed = checkpoint.index() == index && state.getSites().isUnforkedChild() ? snapshot : null;
     checkpointSnapshot = snapshot;
     stable =

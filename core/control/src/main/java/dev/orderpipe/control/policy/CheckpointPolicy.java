@@ -53,8 +53,8 @@ public final class CheckpointPolicy implements Policy {
   @Override
   public @Nullable ControlRecord selectRecord(
       SequencerState state, ClusterHealth health, long nowNs) {
-    long index = state.getCheckpointIndex();
-    boolean pending = index != state.getStableCheckpoint().index();
+    long index = state.getCheckpoints().getNewestIndex();
+    boolean pending = index != state.getCheckpoints().getStable().index();
     StageDigests digests = pending ? findStableDigests(index, health) : null;
     if (digests != null) {
       stableNs = nowNs;
@@ -83,13 +83,13 @@ public final class CheckpointPolicy implements Policy {
    * A change of leader does not restart it, because frequent ones would prevent all checkpoints.
    */
   private long getAgeNs(SequencerState state, ClusterHealth health, long nowNs) {
-    return Math.max(nowNs - issuedNs, health.getCheckpointAgeNs(state.getCheckpointIndex()));
+    return Math.max(nowNs - issuedNs, health.getCheckpointAgeNs(state.getCheckpoints().getNewestIndex()));
   }
 
   private boolean isPeriodElapsed(SequencerState state, ClusterHealth health, long nowNs) {
-    long recordCount = state.getRecordsSinceCheckpoint();
+    long recordCount = state.getCheckpoints().getRecordsSinceNewest();
     boolean isFirstDue =
-        state.getCheckpointIndex() == 0
+        state.getCheckpoints().getNewestIndex() == 0
             || (!hasIssued && nowNs - issuedNs >= NEW_LEADER_INTERVAL_NS);
     return state.isCheckpointOfOlderVersion()
         || recordCount >= intervalRecords

@@ -46,9 +46,9 @@ public final class RewindPolicy implements Policy {
     if (nowNs - lastRecoverableNs < Backoff.getDelayNs(CONFIRMATION_DELAY_NS, rewindCount)) {
       return null;
     }
-    long baseIndex = state.getStableCheckpoint().index();
+    long baseIndex = state.getCheckpoints().getStable().index();
     if (rewindCount > 0 && !isCheckpointHeld(stage, baseIndex, health)) {
-      baseIndex = state.getFallbackCheckpoint().index();
+      baseIndex = state.getCheckpoints().getFallback().index();
     }
     LOG.warn(
         "Rewinding to checkpoint {}: the {} replicas are {}",

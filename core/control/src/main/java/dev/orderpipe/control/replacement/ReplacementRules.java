@@ -87,7 +87,7 @@ final class ReplacementRules {
   private boolean holdsStableCheckpoint(NodeId node, SequencerState state) {
     return health.getCondition(node) != NodeCondition.UNRESPONSIVE
         && health.hasVerifiedFiles(node)
-        && health.getStoredCheckpoint(node).index() >= state.getStableCheckpoint().index();
+        && health.getStoredCheckpoint(node).index() >= state.getCheckpoints().getStable().index();
   }
 
   private boolean isLive(NodeId node) {

@@ -67,7 +67,7 @@ public final class RestorePoint {
   }
 
   public StableCheckpoint getCheckpoint() {
-    return state.getStableCheckpoint();
+    return state.getCheckpoints().getStable();
   }
 
   public long getSequence() {

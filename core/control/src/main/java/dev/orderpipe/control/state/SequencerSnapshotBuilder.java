@@ -22,13 +22,13 @@ public final class SequencerSnapshotBuilder {
   /** Sets the newest checkpoint, stable or not, and the number of records after it. */
   public SequencerSnapshotBuilder setNewestCheckpoint(
       long index, long logDigest, long recordCount) {
-    state.setNewestCheckpoint(index, logDigest, recordCount);
+    state.getCheckpoints().setNewest(index, logDigest, recordCount);
     return this;
   }
 
   public SequencerSnapshotBuilder setStableCheckpoints(
       StableCheckpoint stable, StableCheckpoint fallback) {
-    state.setStableCheckpoints(stable, fallback);
+    state.getCheckpoints().setStable(stable, fallback);
     return this;
   }
 

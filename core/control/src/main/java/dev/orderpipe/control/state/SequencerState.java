@@ -56,7 +56,8 @@ public final class SequencerState {
   }
 
   private final BatchReader batch = new BatchReader();
-  private final RecordValidator validator = new RecordValidator();
+  private final ControlRecordFilter filter = new ControlRecordFilter();
+  private final CheckpointState checkpoints = new CheckpointState();
   private final SessionTable sessions = new SessionTable();
   private final Membership membership = new Membership();
   private final CalendarState calendar = new CalendarState();
@@ -83,11 +84,6 @@ public final class SequencerState {
   /** The index of the batch that last raised {@code activeVersion}, or 0. */
   private long activationIndex;
 
-  private long checkpointIndex;
-  private long checkpointLogDigest;
-  private long recordsSinceCheckpoint;
-  private StableCheckpoint stable = StableCheckpoint.INITIAL;
-  private StableCheckpoint fallback = StableCheckpoint.INITIAL;
 
   /** Applies the next batch, and returns its last control record that took effect, if any. */
   public @Nullable ControlRecord applyBatch(
@@ -117,7 +113,7 @@ public final class SequencerState {
         batch.getFormatVersion(),
         activeVersion);
     Invariants.check(
-        !sites.getMap().isSealed() || isTimelineStart(),
+        !sites.getMap().isSealed() || ControlRecordFilter.isTimelineStart(batch),
         "nothing is decided after a seal",
         index,
         lastSequence);
@@ -134,54 +130,18 @@ public final class SequencerState {
         batch.skipToLastInRun();
       }
       sessions.setNextRequestNumber(batch.getSessionId(), batch.getRequestNumber() + 1);
-      ControlRecord record = isLegacy ? legacyDecoder.decodeRecord(batch) : decodeRecord();
-      if (record != null && (sites.isPrimary() || !concernsOnlyPrimary(record))) {
+      ControlRecord record = isLegacy ? legacyDecoder.decodeRecord(batch) : filter.decodeRecord(batch, calendar);
+      if (record != null && (sites.isPrimary() || !ControlRecordFilter.concernsOnlyPrimary(record))) {
         applyRecord(record, index, digest);
         applied = record;
       }
     }
     if (!(applied instanceof Checkpoint || applied instanceof CheckpointStable)) {
-      recordsSinceCheckpoint += batch.getSequence() - lastSequence;
+      checkpoints.addRecords(batch.getSequence() - lastSequence);
     }
     lastTimestampMicros = batch.getTimestampMicros();
     lastSequence = batch.getSequence();
     return applied;
-  }
-
-  private boolean isTimelineStart() {
-    boolean isStart =
-        batch.next()
-            && batch.getSessionId() == Sessions.SEQUENCER
-            && batch.getRecordType() == RecordType.TIMELINE_STARTED;
-    batch.reset();
-    return isStart;
-  }
-
-  private static boolean concernsOnlyPrimary(ControlRecord record) {
-    return record instanceof MembershipChanged
-        || record instanceof SlotReplaced
-        || record instanceof Rewind
-        || record instanceof ControlRecord.EpochAdopted;
-  }
-
-  /** Returns the current record if it takes effect. */
-  private @Nullable ControlRecord decodeRecord() {
-    if (!isControlRecord()) {
-      return null;
-    }
-    ControlRecord record = ControlRecordDecoder.decodeRecord(batch);
-    return record instanceof EndOfDay end && end.number() != calendar.getLastEndOfDay().number() + 1
-        ? null
-        : record;
-  }
-
-  private boolean isControlRecord() {
-    return batch.getSessionId() == Sessions.SEQUENCER
-        || ((batch.getType() == EndOfDayDecoder.TEMPLATE_ID
-                || batch.getType() == ActivateVersionDecoder.TEMPLATE_ID
-                || batch.getRecordType() == RecordType.CHANGE_KEYS
-                || batch.getType() == ResizeDecoder.TEMPLATE_ID)
-            && validator.validate(batch) == Reason.OK);
   }
 
   private void applyRecord(ControlRecord record, long index, long digest) {
@@ -195,8 +155,8 @@ public final class SequencerState {
           membership.setCause(change.node(), change.cause(), timestampMicros);
       case SlotReplaced replaced ->
           slotTable = slotTable.withReplacement(replaced.node(), replaced.address());
-      case Checkpoint _ -> setNewestCheckpoint(index, digest, /* recordCount= */ 0);
-      case CheckpointStable checkpoint -> applyCheckpointStable(checkpoint);
+      case Checkpoint _ -> checkpoints.setNewest(index, digest, /* recordCount= */ 0);
+      case CheckpointStable checkpoint -> checkpoints.applyStable(checkpoint);
       case Rewind rewind -> applyRewind(rewind);
       case ControlRecord.EpochAdopted adopted -> epoch = adopted.epoch();
       case EndOfDay end ->
@@ -254,30 +214,9 @@ public final class SequencerState {
     openOrderLimit = new OpenOrderLimit(initial.maxOpenOrders(), Long.MAX_VALUE);
   }
 
-  private void applyCheckpointStable(CheckpointStable record) {
-    Invariants.check(
-        record.checkpointIndex() == checkpointIndex,
-        "only the newest checkpoint becomes stable",
-        record.checkpointIndex(),
-        checkpointIndex);
-    fallback = stable;
-
-    stable = new StableCheckpoint(checkpointIndex, checkpointLogDigest, record.digests());
-  }
-
   private void applyRewind(Rewind record) {
     epoch = record.epoch();
-    if (record.checkpointIndex() != stable.index()) {
-      // A swap keeps the other checkpoint usable, in case a node that holds it returns.
-      StableCheckpoint base = fallback;
-      fallback = stable;
-      stable = base;
-    }
-    Invariants.check(
-        record.checkpointIndex() == stable.index(),
-        "an epoch starts at a stable checkpoint",
-        record.checkpointIndex(),
-        stable.index());
+    checkpoints.applyRewind(record.checkpointIndex());
   }
 
   /** Serializes the state. Members at the same index produce equal bytes. */
@@ -294,10 +233,8 @@ public final class SequencerState {
                 + splits.getMaxEncodedBytes());
     output.putInt(SNAPSHOT_VERSION).putLong(lastSequence).putLong(lastLegacyIndex).putInt(epoch);
     output.putInt(activeVersion).putInt(requestedVersion).putLong(activationIndex);
-    output.putLong(checkpointIndex).putLong(checkpointLogDigest).putLong(recordsSinceCheckpoint);
+    checkpoints.writeTo(output);
     calendar.writeTo(output);
-    stable.writeTo(output);
-    fallback.writeTo(output);
     membership.writeTo(output);
     sessions.writeTo(output);
     slotTable.writeTo(output);
@@ -333,12 +270,8 @@ public final class SequencerState {
     activeVersion = input.getInt();
     requestedVersion = input.getInt();
     activationIndex = input.getLong();
-    checkpointIndex = input.getLong();
-    checkpointLogDigest = input.getLong();
-    recordsSinceCheckpoint = input.getLong();
+    checkpoints.readFrom(input);
     calendar.readFrom(input);
-    stable = StableCheckpoint.readFrom(input);
-    fallback = StableCheckpoint.readFrom(input);
     membership.readFrom(input);
     sessions.readFrom(input);
     slotTable = SlotTable.readFrom(input);
@@ -359,8 +292,7 @@ public final class SequencerState {
 
   /** Makes the newest checkpoint the only one, and returns the slots to their configured hosts. */
   void detachFromHistory(StageDigests digests) {
-    stable = new StableCheckpoint(checkpointIndex, checkpointLogDigest, digests);
-    fallback = stable;
+    checkpoints.retainOnlyNewest(digests);
     slotTable = SlotTable.INITIAL;
     membership.admitAllNodes();
   }
@@ -372,17 +304,6 @@ public final class SequencerState {
 
   void setLastLegacyIndex(long index) {
     lastLegacyIndex = index;
-  }
-
-  void setNewestCheckpoint(long index, long logDigest, long recordCount) {
-    checkpointIndex = index;
-    checkpointLogDigest = logDigest;
-    recordsSinceCheckpoint = recordCount;
-  }
-
-  void setStableCheckpoints(StableCheckpoint stable, StableCheckpoint fallback) {
-    this.stable = stable;
-    this.fallback = fallback;
   }
 
   void setSettings(
@@ -469,7 +390,7 @@ public final class SequencerState {
    * includes a stable checkpoint: an earlier one can convert to another state than its predecessor.
    */
   public boolean acceptsSessions() {
-    return settings != null && hasCurrentDay() && followsLegacyEntries(stable.index());
+    return settings != null && hasCurrentDay() && followsLegacyEntries(checkpoints.getStable().index());
   }
 
   /** Returns whether the migration has yet to log the first day after the legacy entries. */
@@ -479,7 +400,7 @@ public final class SequencerState {
 
   /** Returns whether the log has legacy entries, and no checkpoint after them. */
   public boolean lacksMigratedCheckpoint() {
-    return !followsLegacyEntries(checkpointIndex);
+    return !followsLegacyEntries(checkpoints.getNewestIndex());
   }
 
   private boolean followsLegacyEntries(long index) {
@@ -502,30 +423,14 @@ public final class SequencerState {
 
   /** Returns whether the newest checkpoint precedes the activation of the active version. */
   public boolean isCheckpointOfOlderVersion() {
-    return checkpointIndex < activationIndex;
+    return checkpoints.getNewestIndex() < activationIndex;
   }
 
   public int getEpoch() {
     return epoch;
   }
 
-  /** Returns the index of the newest checkpoint, stable or not. */
-  public long getCheckpointIndex() {
-    return checkpointIndex;
-  }
-
-  /** Returns the number of records after the newest checkpoint, except {@link CheckpointStable}. */
-  public long getRecordsSinceCheckpoint() {
-    return recordsSinceCheckpoint;
-  }
-
-  /** Returns the checkpoint that a replica without state loads. */
-  public StableCheckpoint getStableCheckpoint() {
-    return stable;
-  }
-
-  /** Returns the checkpoint that was the stable one before. The log is kept from the older one. */
-  public StableCheckpoint getFallbackCheckpoint() {
-    return fallback;
+  public CheckpointState getCheckpoints() {
+    return checkpoints;
   }
 }

@@ -76,7 +76,7 @@ class SequencerStateTest {
         .ignoringFields("batch", "validator")
         .isEqualTo(state);
     assertThat(restored.getSessions().getNextRequestNumber(7)).isEqualTo(1);
-    assertThat(restored.getStableCheckpoint())
+    assertThat(restored.getCheckpoints().getStable())
         .isEqualTo(new StableCheckpoint(2, -2, new StageDigests(21, 22, 23)));
   }
 
@@ -89,7 +89,7 @@ class SequencerStateTest {
         new SequencerSnapshotBuilder(
                 /* lastLegacyIndex= */ 0, /* lastSequence= */ 9, /* epoch= */ 2)
             .setNewestCheckpoint(2, -2, /* recordCount= */ 6)
-            .setStableCheckpoints(state.getStableCheckpoint(), StableCheckpoint.INITIAL)
+            .setStableCheckpoints(state.getCheckpoints().getStable(), StableCheckpoint.INITIAL)
             .setSettings(/* testCluster= */ false, state.getSettings(), state.getOpenOrderLimit())
             .setMember(RISK_1, EjectionCause.LAG, /* ejectionCount= */ 1, /* readmittedMicros= */ 0)
             .setSession(7, state.getSessions().getSession(7), /* nextRequestNumber= */ 1)
@@ -168,8 +168,8 @@ class SequencerStateTest {
 
     log.appendRecord(new Rewind(2, olderIndex));
 
-    assertThat(state.getStableCheckpoint().index()).isEqualTo(olderIndex);
-    assertThat(state.getFallbackCheckpoint().index()).isEqualTo(newerIndex);
+    assertThat(state.getCheckpoints().getStable().index()).isEqualTo(olderIndex);
+    assertThat(state.getCheckpoints().getFallback().index()).isEqualTo(newerIndex);
   }
 
   @Test

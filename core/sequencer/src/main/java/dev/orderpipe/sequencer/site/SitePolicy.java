@@ -60,8 +60,8 @@ public final class SitePolicy implements Policy {
                   slot -> slot.address().equals(local.nodeAddresses().get(slot.node().index())));
       registeredTable = hasAddresses ? state.getSlotTable() : registeredTable;
     }
-    if (state.getStableCheckpoint().index() != stableIndex) {
-      stableIndex = state.getStableCheckpoint().index();
+    if (state.getCheckpoints().getStable().index() != stableIndex) {
+      stableIndex = state.getCheckpoints().getStable().index();
       stableSequence = state.getLastSequence();
     }
     Command command = agent.pollCommand(map);

@@ -36,8 +36,8 @@ final class SplitPolicy implements Policy {
   @Override
   public @Nullable ControlRecord selectRecord(
       SequencerState state, ClusterHealth health, long nowNs) {
-    if (state.getStableCheckpoint().index() != stableIndex) {
-      stableIndex = state.getStableCheckpoint().index();
+    if (state.getCheckpoints().getStable().index() != stableIndex) {
+      stableIndex = state.getCheckpoints().getStable().index();
       stableEntryIndex = agent.getLastIndex();
     }
     SplitState splits = state.getSplits();
@@ -52,7 +52,7 @@ final class SplitPolicy implements Policy {
       return record;
     } else if (plan.attempt() != checkpointedAttempt) {
       // The child starts from a checkpoint that follows the plan.
-      boolean canIssue = state.getCheckpointIndex() == stableIndex;
+      boolean canIssue = state.getCheckpoints().getNewestIndex() == stableIndex;
       checkpointedAttempt = canIssue ? plan.attempt() : checkpointedAttempt;
       return canIssue ? new ControlRecord.Checkpoint() : null;
     }

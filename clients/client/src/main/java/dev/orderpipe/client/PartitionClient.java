@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A gateway's session and queues for one partition. */
 final class PartitionClient {
-  /** Requests wait this long for a new child or a sealed site's successor, before a refusal. */
-  private static final long MAX_SWITCHOVER_NS = TimeUnit.SECONDS.toNanos(2);
-
   private final SessionStatusDecoder status = new SessionStatusDecoder();
 
   private final CalendarTracker calendar;
@@ -32,7 +29,8 @@ final class PartitionClient {
   private final Transport transport;
   private final ControlSender control;
   private final ResultReporter reporter;
-  private final OverloadDetector overload;
+  private final AdmissionControl admission;
+  private final Availability availability;
   private final Backlog backlog;
   private final RequestWindow window;
   private final DecisionJournal journal;
@@ -40,11 +38,6 @@ final class PartitionClient {
   private RepairSelector repairs;
   private HolderCheck holderCheck;
   private @Nullable DataLoss dataLoss;
-  private long switchoverEndNs = Long.MIN_VALUE;
-
-  /** Until then, a child that has not been available yet counts as available. */
-  private long promotionEndNs = Long.MIN_VALUE;
-
   private Session session;
   private RequestSender sender;
   private @Nullable String settingsMismatch;
@@ -71,9 +64,11 @@ final class PartitionClient {
             link.getSites()::getStandbySequence,
             Math.max(partition + 1, context.router().getMap().getPartitionCount()));
     reporter = new ResultReporter(partition, context.router(), journal);
-    overload = new OverloadDetector(context.settings().maxQueueDelay());
+    OverloadDetector overload = new OverloadDetector(context.settings().maxQueueDelay());
     backlog = new Backlog(context.settings(), overload, context.pool(), reporter);
     window = new RequestWindow(context.pool(), reporter);
+    admission = new AdmissionControl(overload, backlog, window, progress, control);
+    availability = new Availability(sequencers, progress, backlog, window);
     replies = new ReplyReceiver(window, progress, control, link);
     repairs = new RepairSelector(context.access().config().gatewayCount(), progress, replies);
     holderCheck = new HolderCheck(context, partition);
@@ -93,7 +88,7 @@ final class PartitionClient {
     if (sequencers.hasLowDisk() && RequestClasses.needsFreeDisk(record)) {
       return Reason.LOW_DISK;
     }
-    if (checkOverload(record, submitNs)) {
+    if (admission.checkOverload(record, submitNs)) {
       return Reason.OVERLOADED;
     }
 
@@ -112,7 +107,9 @@ final class PartitionClient {
     backlog.startHandover();
     calendar.inheritCalendar(parent.calendar);
     nowNs = context.environment().getClock().getMonotonicNs();
-    promotionEndNs = parent.isAvailable() ? nowNs + MAX_SWITCHOVER_NS : Long.MIN_VALUE;
+    if (parent.isAvailable()) {
+      availability.expectPromotion(nowNs);
+    }
   }
 
   Backlog getBacklog() {
@@ -160,7 +157,7 @@ final class PartitionClient {
     }
     if (hasOverloadStarted) {
       // The leader must know before it takes its load for a slow machine.
-      control.recordRefusal(overload.isSaturated());
+      admission.reportRefusal();
       control.sendProbes(session, /* isPeriodic= */ false, nowNs);
     }
     sendControlMessages();
@@ -208,9 +205,7 @@ final class PartitionClient {
         && length >= RepliesDecoder.BLOCK_LENGTH) {
       replies.onReplies(session, node, buffer, offset, length, nowNs);
       repairs.recordReplyMessage();
-      overload.recordSequence(replies.getConfirmedSequence());
-      window.getController().setSurging(overload.isSurging());
-      window.getController().setUrgentBacklog(countUrgentBacklog());
+      admission.recordConfirmedSequence(replies.getConfirmedSequence());
     } else if (node.role() == Role.SEQUENCER
         && type == MessageType.SESSION_STATUS
         && length >= SessionStatusDecoder.BLOCK_LENGTH) {
@@ -233,10 +228,7 @@ final class PartitionClient {
 
   /** Continues at the primary of {@code current}. Only a data loss ends the session. */
   void onMapChanged(SiteMap previous, SiteMap current, long nowNs) {
-    switchoverEndNs =
-        current.sealedForId() == SiteMap.SEALED_FOR_STANDBY
-            ? nowNs + MAX_SWITCHOVER_NS
-            : Long.MIN_VALUE;
+    availability.setSealed(current.sealedForId() == SiteMap.SEALED_FOR_STANDBY, nowNs);
     if (previous.version() != 0 && previous.timeline().equals(current.timeline())) {
       return;
     }
@@ -290,7 +282,7 @@ final class PartitionClient {
   }
 
   boolean isAvailable() {
-    return (session.isOpen() || nowNs < promotionEndNs) && !isRefusing();
+    return availability.isAvailable(session, nowNs);
   }
 
   boolean isBacklogged() {
@@ -382,7 +374,7 @@ final class PartitionClient {
       control.sendOpen(session, holderCheck.getEpoch());
     }
     if (session.isOpen() && sequencers.isAvailable()) {
-      promotionEndNs = Long.MIN_VALUE;
+      availability.recordPromotion();
     }
     if (session.isOpen() != wasOpen) {
       progress.restart(nowNs);
@@ -437,39 +429,11 @@ final class PartitionClient {
     }
   }
 
-  /** In an overload, the backlog need only refill the window, so its delay is half a round trip. */
-  private boolean checkOverload(Buffer record, long submitNs) {
-    // Retries queued behind timed-out requests would time out too, and so sustain the overload.
-    boolean isAtLimit =
-        backlog.checkLimits(progress.getServiceTimeNs(), submitNs) || window.hasTimedOutRequest();
-    boolean isRefused =
-        isAtLimit
-            || (overload.isOverloaded()
-                && backlog.size()
-                    >= Math.max(WindowController.MIN_ALLOWANCE, window.getUnansweredCount()) / 2
-                && !RequestClasses.isUrgent(record, 0));
-    if (!isRefused) {
-      return false;
-    }
-    overload.recordRefusal();
-    control.recordRefusal(overload.isSaturated());
-    return true;
-  }
-
-  /** In an overload, only urgent requests make the backlog longer than the least window. */
-  private int countUrgentBacklog() {
-    return overload.isOverloaded()
-        ? Math.max(0, backlog.size() - WindowController.MIN_ALLOWANCE)
-        : 0;
-  }
-
   private boolean isAwaitingAnswer() {
-    return !session.isOpen() || nowNs < promotionEndNs || !window.isEmpty() || !backlog.isEmpty();
+    return availability.isAwaitingAnswer(session, nowNs);
   }
 
   private boolean isRefusing() {
-    return nowNs >= promotionEndNs
-        && ((progress.isStalled() && isAwaitingAnswer() && nowNs >= switchoverEndNs)
-            || (session.isOpen() && !sequencers.isAvailable()));
+    return availability.isRefusing(session, nowNs);
   }
 }

@@ -59,7 +59,8 @@ final class Announcer {
   /** Returns whether a learner's log waits for the reports on its newest checkpoint. */
   boolean awaitsCopiedCheckpoint() {
     return !committed.getSites().isDeciding()
-        && committed.getCheckpoints().getNewestIndex() != committed.getCheckpoints().getStable().index();
+        && committed.getCheckpoints().getNewestIndex()
+            != committed.getCheckpoints().getStable().index();
   }
 
   boolean isAuditRecordAtLimit() {

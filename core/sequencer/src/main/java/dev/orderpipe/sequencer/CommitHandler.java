@@ -132,7 +132,9 @@ final class CommitHandler {
         state.getSites().getMap().primary().exists() || state.getSplits().getVersion() != 0;
     if (epoch > monitor.getEpoch() && mayHaveCopied) {
       monitor.setEpoch(epoch);
-      restartStream(state.getCheckpoints().getStable().index(), state.getCheckpoints().getStable().logDigest());
+      restartStream(
+          state.getCheckpoints().getStable().index(),
+          state.getCheckpoints().getStable().logDigest());
     }
   }
 

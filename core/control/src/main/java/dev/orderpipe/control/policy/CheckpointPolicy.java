@@ -83,7 +83,8 @@ public final class CheckpointPolicy implements Policy {
    * A change of leader does not restart it, because frequent ones would prevent all checkpoints.
    */
   private long getAgeNs(SequencerState state, ClusterHealth health, long nowNs) {
-    return Math.max(nowNs - issuedNs, health.getCheckpointAgeNs(state.getCheckpoints().getNewestIndex()));
+    return Math.max(
+        nowNs - issuedNs, health.getCheckpointAgeNs(state.getCheckpoints().getNewestIndex()));
   }
 
   private boolean isPeriodElapsed(SequencerState state, ClusterHealth health, long nowNs) {

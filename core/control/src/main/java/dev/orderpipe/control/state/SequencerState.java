@@ -23,17 +23,11 @@ import dev.orderpipe.io.Invariants;
 import dev.orderpipe.protocol.BoundaryTable;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
-import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.VersionRange;
 import dev.orderpipe.protocol.auth.KeyTable;
 import dev.orderpipe.protocol.partition.SplitCommit;
-import dev.orderpipe.protocol.record.ActivateVersionDecoder;
 import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.protocol.record.EndOfDayDecoder;
-import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.record.RecordValidator;
-import dev.orderpipe.protocol.record.ResizeDecoder;
 import dev.orderpipe.protocol.slot.SlotTable;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -84,7 +78,6 @@ public final class SequencerState {
   /** The index of the batch that last raised {@code activeVersion}, or 0. */
   private long activationIndex;
 
-
   /** Applies the next batch, and returns its last control record that took effect, if any. */
   public @Nullable ControlRecord applyBatch(
       long index, long digest, Buffer payload, int offset, int length) {
@@ -130,8 +123,10 @@ public final class SequencerState {
         batch.skipToLastInRun();
       }
       sessions.setNextRequestNumber(batch.getSessionId(), batch.getRequestNumber() + 1);
-      ControlRecord record = isLegacy ? legacyDecoder.decodeRecord(batch) : filter.decodeRecord(batch, calendar);
-      if (record != null && (sites.isPrimary() || !ControlRecordFilter.concernsOnlyPrimary(record))) {
+      ControlRecord record =
+          isLegacy ? legacyDecoder.decodeRecord(batch) : filter.decodeRecord(batch, calendar);
+      if (record != null
+          && (sites.isPrimary() || !ControlRecordFilter.concernsOnlyPrimary(record))) {
         applyRecord(record, index, digest);
         applied = record;
       }
@@ -390,7 +385,9 @@ public final class SequencerState {
    * includes a stable checkpoint: an earlier one can convert to another state than its predecessor.
    */
   public boolean acceptsSessions() {
-    return settings != null && hasCurrentDay() && followsLegacyEntries(checkpoints.getStable().index());
+    return settings != null
+        && hasCurrentDay()
+        && followsLegacyEntries(checkpoints.getStable().index());
   }
 
   /** Returns whether the migration has yet to log the first day after the legacy entries. */

@@ -1,0 +1,56 @@
+package dev.orderpipe.client;
+
+import java.util.concurrent.TimeUnit;
+
+/** Decides whether a session's requests wait, or are refused as {@code unavailable}. */
+final class Availability {
+  /** Requests wait this long for a new child or a sealed site's successor, before a refusal. */
+  private static final long MAX_SWITCHOVER_NS = TimeUnit.SECONDS.toNanos(2);
+
+  private final SequencerGroup sequencers;
+  private final ProgressTimer progress;
+  private final Backlog backlog;
+  private final RequestWindow window;
+
+  /** Until then, a stall refuses nothing. */
+  private long switchoverEndNs = Long.MIN_VALUE;
+
+  /** Until then, a child that has not been available yet counts as available. */
+  private long promotionEndNs = Long.MIN_VALUE;
+
+  Availability(
+      SequencerGroup sequencers, ProgressTimer progress, Backlog backlog, RequestWindow window) {
+    this.sequencers = sequencers;
+    this.progress = progress;
+    this.backlog = backlog;
+    this.window = window;
+  }
+
+  /** Takes whether the primary site is sealed for a switchover. */
+  void setSealed(boolean isSealed, long nowNs) {
+    switchoverEndNs = isSealed ? nowNs + MAX_SWITCHOVER_NS : Long.MIN_VALUE;
+  }
+
+  /** Lets requests wait for a split's child, which answers only after its fork. */
+  void expectPromotion(long nowNs) {
+    promotionEndNs = nowNs + MAX_SWITCHOVER_NS;
+  }
+
+  void recordPromotion() {
+    promotionEndNs = Long.MIN_VALUE;
+  }
+
+  boolean isAvailable(Session session, long nowNs) {
+    return (session.isOpen() || nowNs < promotionEndNs) && !isRefusing(session, nowNs);
+  }
+
+  boolean isAwaitingAnswer(Session session, long nowNs) {
+    return !session.isOpen() || nowNs < promotionEndNs || !window.isEmpty() || !backlog.isEmpty();
+  }
+
+  boolean isRefusing(Session session, long nowNs) {
+    return nowNs >= promotionEndNs
+        && ((progress.isStalled() && isAwaitingAnswer(session, nowNs) && nowNs >= switchoverEndNs)
+            || (session.isOpen() && !sequencers.isAvailable()));
+  }
+}

@@ -87,11 +87,55 @@ class FixEventTest {
   void reportsADecisionOnceIfItsEventOvertakesItsAnswer() throws IOException {
     connection.sendMessage('D', 2, "50=ada|" + ORDER);
     applyOwn(createOrder("A"), Reason.OK);
-    connection.expectMessage("150=0", "11=A", "17=0-7" + HISTORY, "57=ada");
-    pipeline.acceptCall();
     accept(createTrade(RecordType.FILL, "F", "1", "2"));
+    pipeline.acceptCall();
+    fixture.runApplication();
+    assertThat(connection.expectMessage("150=0", "11=A", "17=0-7" + HISTORY, "57=ada"))
+        .doesNotContain("97=Y");
     connection.expectMessage("150=F", "57=ada");
     connection.expectNoMessage();
+  }
+
+  @Test
+  void anEventEndsThePendingReportOfARequestWhoseAnswerIsLost() throws IOException {
+    connection.sendMessage('D', 2, "50=ada|" + ORDER);
+    applyOwn(createOrder("A"), Reason.OK);
+    pipeline.answerCall(TODAY, Reason.TIMEOUT, /* isDuplicate= */ false);
+    connection.expectMessage("150=A");
+    fixture.advanceTime(Duration.ofMillis(100));
+    connection.expectMessage("150=0", "11=A", "17=0-7" + HISTORY, "57=ada");
+    connection.expectNoMessage();
+  }
+
+  /** The event is that of an equal order, which the client has sent over HTTP. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRepeatedDecisionHasItsFlagAfterTheOriginalsEvent(boolean isEventFirst) throws IOException {
+    connection.sendMessage('D', 2, "50=ada|" + ORDER);
+    if (isEventFirst) {
+      applyOwn(createOrder("A"), Reason.OK);
+    }
+    pipeline.answerCall(TODAY, Reason.OK, /* isDuplicate= */ true);
+    pipeline.answerStatusQuery(OrderStatus.OPEN, Reason.OK);
+    if (!isEventFirst) {
+      applyOwn(createOrder("A"), Reason.OK);
+    }
+    feed.passSequence(8);
+    fixture.runApplication();
+
+    assertThat(connection.expectMessage("150=0", "17=0-7" + HISTORY)).doesNotContain("97=Y");
+    connection.expectMessage("150=0", "17=0-7" + HISTORY, "97=Y", "57=ada");
+    connection.expectNoMessage();
+  }
+
+  @Test
+  void doesNotAcceptACancelByTheEventOfAnotherWithItsKey() throws IOException {
+    placeOrder();
+    connection.sendMessage('F', 3, CANCEL.replace("41=A", "41=B"));
+    applyOwn(createCancel("desk-a"), Reason.OK);
+    pipeline.answerAt(9, Reason.ID_CONFLICT, /* wasOrderUnchanged= */ false);
+    fixture.advanceTime(Duration.ofMillis(100));
+    connection.expectMessage("150=4", "11=C", "41=A");
   }
 
   @Test

@@ -65,7 +65,7 @@ final class ClientExchanges {
     return exchanges;
   }
 
-  /** Returns the oldest unreported exchange with the key of the request behind {@code event}. */
+  /** Returns the oldest unreported exchange that may be the request behind {@code event}. */
   @Nullable Exchange findCause(OrderEvent event, Subscription client) {
     return switch (event.cause) {
       case ORDER ->
@@ -97,6 +97,7 @@ final class ClientExchanges {
           && request.type == type
           && exchange.reportedSequence == 0
           && request.id.contentEquals(id)
+          && exchange.mayHaveCaused(event.sequence)
           // An order's report repeats its request's terms. An HTTP order can have the same key.
           && (type != RequestType.ORDER || request.hasTermsOf(event))
           && request.tradingDay == TradingDays.fromEpochDay(event.requestDay)) {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A decision comes twice, as an answer and as an event, and the first of them is reported. An
  * answer that depends on an order's earlier changes is <i>held</i> until the events have passed it.
+ * An event waits for the result of a request with its key, which tells whether that has caused it.
  */
 final class ClientReports {
   /** An answer is held for so long at most while the feed or the backfill is behind. */
@@ -122,6 +123,9 @@ final class ClientReports {
 
   /** Sends the final report of {@code exchange}, at once or after the events before it. */
   void offerAnswer(Exchange exchange) {
+    if (laggingCursor != null) {
+      router.addBusyClient(this);
+    }
     if (heldExchanges.isEmpty() && !mustWait(exchange)) {
       sendAnswer(exchange);
     } else {
@@ -144,10 +148,8 @@ final class ClientReports {
     if (laggingCursor != null || !subscription.receivesChange(event)) {
       return;
     }
-    if (output.hasBacklog()) {
+    if (output.hasBacklog() || !tryReportEvent(event, router.getOffset())) {
       startLagging(offset);
-    } else {
-      reportEvent(event, router.getOffset());
     }
   }
 
@@ -172,7 +174,10 @@ final class ClientReports {
       if (event == null) {
         break;
       }
-      reportEvent(event, cursor.getOffset());
+      if (!tryReportEvent(event, cursor.getOffset())) {
+        cursor.seekOffset(cursor.getEventOffset());
+        return false;
+      }
     }
     if (cursor.getOffset() >= router.getOffset()) {
       laggingCursor = null;
@@ -307,7 +312,8 @@ final class ClientReports {
         && hasPassed(answer.partition, answer.sequence);
   }
 
-  private void reportEvent(OrderEvent event, long nextOffset) {
+  /** Returns false if {@code event} must wait for the result of a request. */
+  private boolean tryReportEvent(OrderEvent event, long nextOffset) {
     long position = ExecIds.packPosition(event.partition, event.sequence);
     long key =
         ExecIds.computeKey(
@@ -316,6 +322,9 @@ final class ClientReports {
       sendEarlierAnswers(event);
       Exchange cause =
           event.gatewayId == router.gatewayId ? exchanges.findCause(event, subscription) : null;
+      if (cause != null && cause.awaitsFirstDecision()) {
+        return false;
+      }
       if (isRecovering()) {
         sentReports.addReport(output.getStore().getNextNumber(), position, key);
       }
@@ -325,6 +334,7 @@ final class ClientReports {
     if (!event.isOpen() && !routesByOrder.isEmpty()) {
       routesByOrder.remove(hashOrder(event));
     }
+    return true;
   }
 
   private void sendEvent(OrderEvent event, @Nullable Exchange cause) {

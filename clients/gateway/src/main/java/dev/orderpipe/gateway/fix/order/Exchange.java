@@ -93,6 +93,9 @@ final class Exchange {
   /** The submissions that have no result yet. */
   private int outstandingCount;
 
+  /** Whether the request itself is among those. */
+  private boolean isDecisionOutstanding;
+
   /** The reason of the last status query's result, or null before it. */
   private @Nullable Reason statusReason;
 
@@ -137,6 +140,25 @@ final class Exchange {
 
   boolean isPendingReported() {
     return pendingSinceMicros != 0;
+  }
+
+  /** Returns whether only the outstanding result can tell if an event is this request's own. */
+  boolean awaitsFirstDecision() {
+    return isDecisionOutstanding && !hasEarlierAttempt();
+  }
+
+  /**
+   * Returns whether this request may be the record at {@code sequence}, which has its key. An equal
+   * request, as over HTTP, may have preceded it, and then its own answer is a repeated decision.
+   */
+  boolean mayHaveCaused(long sequence) {
+    return hasEarlierAttempt()
+        || isDecisionOutstanding
+        || (answer.sequence == sequence && !answer.isDuplicate);
+  }
+
+  private boolean hasEarlierAttempt() {
+    return isPendingReported() || mayBeReported;
   }
 
   /** An event with the request's key belongs to another request if the answer is a conflict. */
@@ -221,9 +243,11 @@ final class Exchange {
     if (isExpired && request.type.setsTerms()) {
       content.setExpired();
     }
-    if (trySubmit(content, decisionListener)
-        && request.isMarkedAsResend
-        && request.type != RequestType.MASS_CANCEL) {
+    if (!trySubmit(content, decisionListener)) {
+      return;
+    }
+    isDecisionOutstanding = true;
+    if (request.isMarkedAsResend && request.type != RequestType.MASS_CANCEL) {
       // A repeated decision needs the order's state. Querying it now keeps the reports in order.
       submitStatusQuery();
     }
@@ -247,6 +271,7 @@ final class Exchange {
 
   private void onDecision(Result result) {
     outstandingCount--;
+    isDecisionOutstanding = false;
     answer.recordPosition(result);
     answer.wasTransmitted |= result.getOutcome() != Outcome.REFUSED;
     answer.mayBeLogged |= Pipeline.mayBeLogged(result.getReason());

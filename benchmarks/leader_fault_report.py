@@ -23,7 +23,7 @@ class Fault:
     start: float
     end: float = 0
     view_delays_ms: list[int] = field(default_factory=list)
-    slow_verdict_delays_ms: list[int] = field(default_factory=list)
+    slow_detection_delays_ms: list[int] = field(default_factory=list)
 
 
 def read_faults(lines, measurement_start):
@@ -38,7 +38,7 @@ def read_faults(lines, measurement_start):
             if event["end"]:
                 faults[-1].end = time
             elif event["slow"]:
-                faults[-1].slow_verdict_delays_ms.append(delay_ms)
+                faults[-1].slow_detection_delays_ms.append(delay_ms)
             elif event["view"] not in seen_views:
                 faults[-1].view_delays_ms.append(delay_ms)
         seen_views.add(event["view"])
@@ -60,7 +60,7 @@ def main():
     next_starts = [fault.start for fault in faults[1:]] + [len(rows)]
     for fault, next_start in zip(faults, next_starts, strict=True):
         print(
-            f"{fault.description}: views={fault.view_delays_ms} slow={fault.slow_verdict_delays_ms}",
+            f"{fault.description}: views={fault.view_delays_ms} slow={fault.slow_detection_delays_ms}",
             format_seconds(rows[int(fault.start) : int(fault.end)]),
             "then",
             format_seconds(rows[int(fault.end) : int(next_start)]),

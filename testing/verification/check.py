@@ -51,7 +51,7 @@ def find_violations(directory, fault_file, shard_count):
     return violations
 
 
-def print_verdict(violations):
+def print_result(violations):
     """Returns the exit code."""
     for violation in violations:
         print(f"violation of {violation}")
@@ -65,7 +65,7 @@ def main():
     parser.add_argument("--faults", type=Path, help="a CSV file of the injected faults")
     arguments = parser.parse_args()
     violations = find_violations(arguments.record_directory, arguments.faults, os.cpu_count())
-    return print_verdict(violations)
+    return print_result(violations)
 
 
 if __name__ == "__main__":

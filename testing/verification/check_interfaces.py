@@ -10,7 +10,7 @@ import signal
 import sys
 from pathlib import Path
 
-from check import print_verdict
+from check import print_result
 from interfaces.checking.coverage import check_coverage, count_cases
 from interfaces.checking.promises import check_promises
 from interfaces.observations import read_record
@@ -71,8 +71,8 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the nodes are stopped.
     arguments = parse_arguments()
     if arguments.seed is None:
-        return print_verdict(check_directory(arguments.record_directory))
-    return print_verdict(record_and_check(arguments))
+        return print_result(check_directory(arguments.record_directory))
+    return print_result(record_and_check(arguments))
 
 
 if __name__ == "__main__":

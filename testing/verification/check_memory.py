@@ -5,7 +5,7 @@ import argparse
 import sys
 from pathlib import Path
 
-from check import print_verdict
+from check import print_result
 from record_files import Violation, read_samples
 
 MIB = 2**20
@@ -50,7 +50,7 @@ def main():
         violations = find_memory_violations(read_samples(arguments.sample_file), arguments.requests)
     except Violation as violation:
         violations = [str(violation)]
-    return print_verdict(violations)
+    return print_result(violations)
 
 
 if __name__ == "__main__":

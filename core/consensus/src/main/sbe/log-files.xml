@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- The records on disk. A change of layout requires a new RecordFormat.VERSION. -->
+<!-- The records on disk. A change of layout requires a new DiskEnvelope.VERSION. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe"
     package="dev.orderpipe.consensus.store.codec" id="41" version="0" byteOrder="littleEndian">
   <types>

@@ -9,7 +9,7 @@
       <type name="version" primitiveType="uint16"/>
     </composite>
     <type name="Incarnations" primitiveType="int64" length="3" description="By slot"/>
-    <type name="SlotMicros" primitiveType="int32" length="3" description="By slot"/>
+    <type name="MicrosByReplica" primitiveType="int32" length="3" description="By slot"/>
     <enum name="Phase" encodingType="uint8">
       <validValue name="HANDSHAKE">0</validValue>
       <validValue name="VIEW_CHANGE">1</validValue>
@@ -50,13 +50,13 @@
     <field name="heartbeatIntervalNs" id="14" type="int32"/>
     <field name="phase" id="15" type="Phase"/>
     <field name="flags" id="16" type="StatusFlags"/>
-    <field name="responsiveSlots" id="17" type="uint8" description="One bit per slot"/>
+    <field name="responsiveReplicas" id="17" type="uint8" description="One bit per slot"/>
     <!-- Wrapping monotonic times. An echo is that peer's latest sendTimeMicros, plus the time for
          which the sender has held it. -->
     <field name="sendTimeMicros" id="30" type="int32"/>
-    <field name="echoTimesMicros" id="31" type="SlotMicros"/>
+    <field name="echoTimesMicros" id="31" type="MicrosByReplica"/>
     <!-- The means of the last window, or 0 without a sample. -->
-    <field name="roundTripsMicros" id="32" type="SlotMicros"/>
+    <field name="roundTripsMicros" id="32" type="MicrosByReplica"/>
     <field name="syncMicros" id="33" type="int32"/>
   </sbe:message>
 

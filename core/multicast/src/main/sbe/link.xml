@@ -9,7 +9,7 @@
       <type name="schemaId" primitiveType="uint16"/>
       <type name="version" primitiveType="uint16"/>
     </composite>
-    <type name="MarksBySlot" primitiveType="int64" length="3"/>
+    <type name="MarksByReplica" primitiveType="int64" length="3"/>
     <type name="Bitmap" primitiveType="int64" length="4"/>
   </types>
 
@@ -33,7 +33,7 @@
     <field name="oldestIndex" id="2" type="int64"/>
     <field name="highestIndex" id="3" type="int64"/>
     <field name="digest" id="4" type="int64"/>
-    <field name="upstreamMarks" id="5" type="MarksBySlot"/>
+    <field name="upstreamMarks" id="5" type="MarksByReplica"/>
   </sbe:message>
 
   <!-- Bit i of missing requests the batch firstIndex + i. -->

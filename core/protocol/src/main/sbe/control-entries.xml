@@ -58,7 +58,7 @@
     <field name="epoch" id="1" type="int32"/>
   </sbe:message>
 
-  <!-- Gives the slot a new occupant, and raises the version of the slot table by 1. -->
+  <!-- Gives the slot a new instance, and raises the version of the slot table by 1. -->
   <sbe:message name="SlotReplaced" id="27">
     <field name="nodeIndex" id="1" type="int8"/>
     <field name="address" id="2" type="IpAddress"/>

@@ -82,7 +82,7 @@
   <!-- Two of these can share a datagram, which must fit the 548 bytes of the smallest IPv4 path. -->
   <sbe:message name="SessionStatus" id="10">
     <field name="view" id="1" type="int64"/>
-    <field name="leaderSlot" id="2" type="int8"/>
+    <field name="leaderReplicaIndex" id="2" type="int8"/>
     <field name="fromLeader" id="3" type="int8"/>
     <field name="available" id="4" type="int8"/>
     <field name="lowDisk" id="5" type="int8"/>

@@ -21,7 +21,7 @@ final class PeerCluster {
   /** Starts the members with this process's JVM options and {@code arguments}. */
   PeerCluster(List<String> arguments, @Nullable String launcher) throws IOException {
     Runtime.getRuntime().addShutdownHook(new Thread(this::removeCluster));
-    for (int memberId = 0; memberId < Endpoints.MEMBER_COUNT; memberId++) {
+    for (int memberId = 0; memberId < AeronEndpoints.MEMBER_COUNT; memberId++) {
       members.add(startMember(memberId, arguments, launcher));
     }
   }

@@ -104,7 +104,7 @@ final class PeerOptions {
       paramLabel = "HOST",
       arity = "4",
       description = "The addresses of the three members and of the load process.")
-  private List<String> hosts = Collections.nCopies(Endpoints.MEMBER_COUNT + 1, "127.0.0.1");
+  private List<String> hosts = Collections.nCopies(AeronEndpoints.MEMBER_COUNT + 1, "127.0.0.1");
 
   @Option(
       names = "--member-launcher",
@@ -119,8 +119,8 @@ final class PeerOptions {
       description = "The cluster sessions that the gateways share. Fewer send fewer datagrams.")
   int sessionCount;
 
-  Endpoints getEndpoints() {
-    return new Endpoints(hosts, basePort);
+  AeronEndpoints getEndpoints() {
+    return new AeronEndpoints(hosts, basePort);
   }
 
   long getHeartbeatTimeoutNs() {

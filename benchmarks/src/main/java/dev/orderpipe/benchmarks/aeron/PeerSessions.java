@@ -30,8 +30,8 @@ final class PeerSessions {
                 .useConductorAgentInvoker(true)
                 .driverAgentInvoker(driver)
                 .errorHandler(Throwable::printStackTrace));
-    Endpoints endpoints = options.getEndpoints();
-    String channel = endpoints.getChannel(Endpoints.LOAD_INDEX);
+    AeronEndpoints endpoints = options.getEndpoints();
+    String channel = endpoints.getChannel(AeronEndpoints.LOAD_INDEX);
     for (int index = 0; index < sessions.length; index++) {
       sessions[index] =
           AeronCluster.connect(

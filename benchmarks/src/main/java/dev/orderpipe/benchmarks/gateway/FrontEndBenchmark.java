@@ -126,7 +126,7 @@ public final class FrontEndBenchmark {
             .addConnection(
                 isFix
                     ? new FixConnection(account, idPrefix, password)
-                    : new HttpConnection(account, idPrefix, authorization, tradingDay));
+                    : new HttpLoadConnection(account, idPrefix, authorization, tradingDay));
       }
       for (LoadThread thread : threads) {
         thread.awaitLogons();

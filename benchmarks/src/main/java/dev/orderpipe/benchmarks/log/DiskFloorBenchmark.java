@@ -55,8 +55,8 @@ public final class DiskFloorBenchmark implements Callable<Integer> {
     List<Future<long[]>> writers = new ArrayList<>();
     try (FileDisk disk = new FileDisk(directory);
         ExecutorService threads = Executors.newCachedThreadPool()) {
-      for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-        allocateFile(disk, "writer-" + slot);
+      for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+        allocateFile(disk, "writer-" + replicaIndex);
       }
       long startNs = System.nanoTime() + START_DELAY_NS;
       for (String name : disk.listFiles()) {

@@ -88,7 +88,12 @@ public final class LogBenchmark implements Callable<Integer> {
       Transport transport = createTransport(environment, node);
       try (LogMember log =
               LogMember.open(
-                  node.slot(), createSettings(), environment, transport, dataDisk, proofDisk);
+                  node.replicaIndex(),
+                  createSettings(),
+                  environment,
+                  transport,
+                  dataDisk,
+                  proofDisk);
           var _ = transport.getBulkTransport().listen(log)) {
         LogLoad load =
             new LogLoad(

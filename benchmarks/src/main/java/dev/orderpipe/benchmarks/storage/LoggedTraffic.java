@@ -24,7 +24,7 @@ import java.util.Arrays;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes a workload as the batches that the sequencer would log. The sessions take turns. */
+/** Encodes a workload as the batches that the sequencer would log. The sessions alternate. */
 final class LoggedTraffic {
   static final int BATCH_SIZE = 200;
   static final int CHECKPOINT_INTERVAL = 4_000_000;

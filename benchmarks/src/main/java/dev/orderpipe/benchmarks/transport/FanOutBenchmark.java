@@ -47,7 +47,7 @@ public final class FanOutBenchmark {
     NetworkInterface loopback = NetworkInterface.getByInetAddress(LOOPBACK);
     socket.setOption(StandardSocketOptions.IP_MULTICAST_IF, loopback);
     socket.setOption(StandardSocketOptions.IP_MULTICAST_TTL, 0);
-    for (int slot = 0; slot < GROUP_SIZE; slot++) {
+    for (int replicaIndex = 0; replicaIndex < GROUP_SIZE; replicaIndex++) {
       Receiver receiver =
           new Receiver(mode == Mode.MULTICAST ? groupAddress : new InetSocketAddress(LOOPBACK, 0));
       if (mode == Mode.MULTICAST) {
@@ -102,13 +102,13 @@ public final class FanOutBenchmark {
     return sendNs;
   }
 
-  private void sendCopies(int senderSlot) throws IOException {
+  private void sendCopies(int senderReplicaIndex) throws IOException {
     if (mode == Mode.MULTICAST) {
       socket.send(datagram.clear(), groupAddress);
       return;
     }
     for (int i = 0; i < GROUP_SIZE; i++) {
-      Receiver receiver = receivers.get((senderSlot + i) % GROUP_SIZE);
+      Receiver receiver = receivers.get((senderReplicaIndex + i) % GROUP_SIZE);
       DatagramChannel target =
           mode == Mode.LATE_SOCKET && i > 0 ? receiver.lateSocket : receiver.wakingSocket;
       socket.send(datagram.clear(), target.getLocalAddress());

@@ -7,14 +7,14 @@ final class AdmissionControl {
   private final OverloadDetector overload;
   private final Backlog backlog;
   private final RequestWindow window;
-  private final ProgressTimer progress;
+  private final RetransmissionTimer progress;
   private final ControlSender control;
 
   AdmissionControl(
       OverloadDetector overload,
       Backlog backlog,
       RequestWindow window,
-      ProgressTimer progress,
+      RetransmissionTimer progress,
       ControlSender control) {
     this.overload = overload;
     this.backlog = backlog;
@@ -23,7 +23,10 @@ final class AdmissionControl {
     this.control = control;
   }
 
-  /** In an overload, the backlog need only refill the window, so its delay is half a round trip. */
+  /**
+   * In an overload, the backlog need only replacement the window, so its delay is half a round
+   * trip.
+   */
   boolean checkOverload(Buffer record, long submitNs) {
     // Retries queued behind timed-out requests would time out too, and so sustain the overload.
     boolean isAtLimit =

@@ -8,7 +8,7 @@ final class Availability {
   private static final long MAX_SWITCHOVER_NS = TimeUnit.SECONDS.toNanos(2);
 
   private final SequencerGroup sequencers;
-  private final ProgressTimer progress;
+  private final RetransmissionTimer progress;
   private final Backlog backlog;
   private final RequestWindow window;
 
@@ -19,7 +19,10 @@ final class Availability {
   private long promotionEndNs = Long.MIN_VALUE;
 
   Availability(
-      SequencerGroup sequencers, ProgressTimer progress, Backlog backlog, RequestWindow window) {
+      SequencerGroup sequencers,
+      RetransmissionTimer progress,
+      Backlog backlog,
+      RequestWindow window) {
     this.sequencers = sequencers;
     this.progress = progress;
     this.backlog = backlog;
@@ -40,15 +43,15 @@ final class Availability {
     promotionEndNs = Long.MIN_VALUE;
   }
 
-  boolean isAvailable(Session session, long nowNs) {
+  boolean isAvailable(SessionAttempt session, long nowNs) {
     return (session.isOpen() || nowNs < promotionEndNs) && !isRefusing(session, nowNs);
   }
 
-  boolean isAwaitingAnswer(Session session, long nowNs) {
+  boolean isAwaitingAnswer(SessionAttempt session, long nowNs) {
     return !session.isOpen() || nowNs < promotionEndNs || !window.isEmpty() || !backlog.isEmpty();
   }
 
-  boolean isRefusing(Session session, long nowNs) {
+  boolean isRefusing(SessionAttempt session, long nowNs) {
     return nowNs >= promotionEndNs
         && ((progress.isStalled() && isAwaitingAnswer(session, nowNs) && nowNs >= switchoverEndNs)
             || (session.isOpen() && !sequencers.isAvailable()));

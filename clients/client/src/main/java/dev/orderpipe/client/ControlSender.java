@@ -31,7 +31,7 @@ final class ControlSender {
   private boolean wasOverloaded;
   private boolean wasSaturated;
 
-  private final long[] lostCountsByReplySlot = new long[NodeId.GROUP_SIZE];
+  private final long[] lostCountsByReplyReplica = new long[NodeId.GROUP_SIZE];
 
   ControlSender(
       Transport transport, boolean reportsLoss, SequencerGroup sequencers, Metrics metrics) {
@@ -46,8 +46,8 @@ final class ControlSender {
       return;
     }
     long lostCount = transport.getLostCount(replica);
-    hasNewLoss |= lostCount != lostCountsByReplySlot[replica.slot()];
-    lostCountsByReplySlot[replica.slot()] = lostCount;
+    hasNewLoss |= lostCount != lostCountsByReplyReplica[replica.replicaIndex()];
+    lostCountsByReplyReplica[replica.replicaIndex()] = lostCount;
     replyMessageCount++;
   }
 
@@ -64,7 +64,7 @@ final class ControlSender {
   /**
    * While all is well, an {@code isPeriodic} probe without a loss report goes only to the leader.
    */
-  void sendProbes(Session session, boolean isPeriodic, long nowNs) {
+  void sendProbes(SessionAttempt session, boolean isPeriodic, long nowNs) {
     boolean isKeepAlive = isPeriodic && !isLossReportDue();
     replyMessageCount = 0;
     hasNewLoss = false;
@@ -72,11 +72,11 @@ final class ControlSender {
     if (sequencers.isSilent()) {
       transport.getSlotChannel().searchTable(nowNs);
     }
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      if (!sequencers.needsProbe(slot)) {
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      if (!sequencers.needsProbe(replicaIndex)) {
         continue;
       }
-      Outbox outbox = transport.getOutbox(NodeId.of(Role.SEQUENCER, slot));
+      Outbox outbox = transport.getOutbox(NodeId.of(Role.SEQUENCER, replicaIndex));
       int offset = outbox.claim(MessageType.SESSION_PROBE, SessionProbeEncoder.BLOCK_LENGTH);
       probe
           .wrap(outbox.getBuffer(), offset)
@@ -84,7 +84,7 @@ final class ControlSender {
           .nonce(session.getNonce())
           .overloaded(Flags.encode(wasOverloaded))
           .saturated(Flags.encode(wasSaturated))
-          .relay(Flags.encode(sequencers.isRelay(slot)));
+          .relay(Flags.encode(sequencers.isRelay(replicaIndex)));
       for (int index = 0; index < NodeId.COUNT; index++) {
         NodeId node = NodeId.ALL.get(index);
         probe.receivedCounts(index, reportsLoss ? (int) transport.getReceivedCount(node) : 0);
@@ -95,7 +95,7 @@ final class ControlSender {
     wasSaturated = false;
   }
 
-  void sendOpen(Session session, long gatewayEpoch) {
+  void sendOpen(SessionAttempt session, long gatewayEpoch) {
     Outbox outbox = transport.getOutbox(sequencers.getTarget());
     int offset = outbox.claim(MessageType.OPEN_SESSION, OpenSessionEncoder.BLOCK_LENGTH);
     new OpenSessionEncoder()
@@ -105,7 +105,7 @@ final class ControlSender {
         .nonce(session.getNonce());
   }
 
-  void sendClose(Session session) {
+  void sendClose(SessionAttempt session) {
     Outbox outbox = transport.getOutbox(sequencers.getTarget());
     int offset = outbox.claim(MessageType.CLOSE_SESSION, CloseSessionEncoder.BLOCK_LENGTH);
     new CloseSessionEncoder()
@@ -114,7 +114,7 @@ final class ControlSender {
         .sessionNumber(session.getNumber());
   }
 
-  void sendNakToAll(Session session, long startNumber) {
+  void sendNakToAll(SessionAttempt session, long startNumber) {
     Outbox outbox = transport.getGroupOutbox(Role.REPLY);
     int offset = outbox.claim(MessageType.REPLY_NAK, ReplyNakEncoder.BLOCK_LENGTH);
     nak.wrap(outbox.getBuffer(), offset)

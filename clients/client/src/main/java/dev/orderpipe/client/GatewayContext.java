@@ -73,9 +73,9 @@ record GatewayContext(
         MAX_IDLE_PROBE_INTERVAL_NS);
   }
 
-  Session createSession() {
+  SessionAttempt createSession() {
     boolean isOperator = access.principal() == Principals.OPERATOR;
-    return new Session(
+    return new SessionAttempt(
         access.principal(), isOperator ? createNonce(environment) : epoch.getNonce());
   }
 

@@ -22,7 +22,7 @@ final class PartitionClient {
 
   private final CalendarTracker calendar;
   private final SequencerGroup sequencers;
-  private final ProgressTimer progress;
+  private final RetransmissionTimer progress;
   private final GatewayContext context;
   private final int partition;
   private final PartitionLink link;
@@ -38,7 +38,7 @@ final class PartitionClient {
   private RepairSelector repairs;
   private HolderCheck holderCheck;
   private @Nullable DataLoss dataLoss;
-  private Session session;
+  private SessionAttempt session;
   private RequestSender sender;
   private @Nullable String settingsMismatch;
 
@@ -53,7 +53,7 @@ final class PartitionClient {
     Environment environment = context.environment();
     calendar = new CalendarTracker();
     sequencers = context.createSequencerGroup();
-    progress = new ProgressTimer(context.access().config());
+    progress = new RetransmissionTimer(context.access().config());
     transport = link.getTransport();
     int principal = context.access().principal();
     control =
@@ -219,7 +219,7 @@ final class PartitionClient {
       if (settingsMismatch == null && link.getSites().checkStatus(node, status, nowNs)) {
         link.checkMapVersion(status.mapVersion(), nowNs);
 
-        onStatus(node.slot());
+        onStatus(node.replicaIndex());
       }
     }
     publishDeadline();
@@ -354,10 +354,10 @@ final class PartitionClient {
     return sequencers.getProbeDeadlineNs(control.isLossReportDue());
   }
 
-  private void onStatus(int memberSlot) {
+  private void onStatus(int memberReplicaIndex) {
     boolean couldOpen = canOpenSession();
     boolean wasOpen = session.isOpen();
-    sequencers.applyStatus(memberSlot, status);
+    sequencers.applyStatus(memberReplicaIndex, status);
     calendar.applyStatus(status);
     if (status.fromLeader() != 0 && status.available() != 0) {
       leaderMapVersion = status.mapVersion();

@@ -8,13 +8,13 @@ package dev.orderpipe.client;
 final class RepairSelector {
   private static final int NAK_BURST_SIZE = 3;
 
-  private final ProgressTimer progress;
+  private final RetransmissionTimer progress;
   private final ReplyReceiver replies;
   private final long retryIntervalNs;
   private final RetryBudget probeBudget;
   private final RetryBudget nakBudget;
 
-  RepairSelector(int gatewayCount, ProgressTimer progress, ReplyReceiver replies) {
+  RepairSelector(int gatewayCount, RetransmissionTimer progress, ReplyReceiver replies) {
     this.progress = progress;
     this.replies = replies;
     retryIntervalNs = RetryBudget.computeIntervalNs(gatewayCount);
@@ -33,7 +33,7 @@ final class RepairSelector {
     long minStallNs =
         replies.hasUnconfirmedReply()
             ? 2 * retryIntervalNs
-            : retryIntervalNs / ProgressTimer.ROUNDS_PER_RETRY_INTERVAL;
+            : retryIntervalNs / RetransmissionTimer.ROUNDS_PER_RETRY_INTERVAL;
     return progress.getStallNs() >= minStallNs
         && nowNs - lastProbeNs >= Math.min(retryIntervalNs, progress.getStallNs())
         && probeBudget.tryRecordRetry(nowNs);

@@ -12,7 +12,7 @@ final class ReplyReceiver {
   private final RollbackDetector rollback = new RollbackDetector();
   private final RequestWindow window;
   private final ReplyVotes votes;
-  private final ProgressTimer progress;
+  private final RetransmissionTimer progress;
   private final ControlSender control;
   private final PartitionLink link;
 
@@ -20,7 +20,10 @@ final class ReplyReceiver {
   private int mapVersion;
 
   ReplyReceiver(
-      RequestWindow window, ProgressTimer progress, ControlSender control, PartitionLink link) {
+      RequestWindow window,
+      RetransmissionTimer progress,
+      ControlSender control,
+      PartitionLink link) {
     this.link = link;
     this.window = window;
     this.progress = progress;
@@ -30,15 +33,16 @@ final class ReplyReceiver {
 
   /** Takes a {@code Replies} message of at least the length of its fields. */
   void onReplies(
-      Session session, NodeId replica, Buffer buffer, int offset, int length, long nowNs) {
+      SessionAttempt session, NodeId replica, Buffer buffer, int offset, int length, long nowNs) {
     replies.wrap(buffer, offset, RepliesDecoder.BLOCK_LENGTH, RepliesDecoder.SCHEMA_VERSION);
     control.recordReplyMessage(replica);
 
     if (window.isEmpty() || !session.matches(replies.sessionId(), replies.sessionNumber())) {
       return;
     }
-    int slot = replies.confirmed() != 0 ? ReplyVotes.CONFIRMED_SLOT : replica.slot();
-    votes.addVotes(slot, replies.epoch(), buffer, replies.limit(), offset + length);
+    int replicaIndex =
+        replies.confirmed() != 0 ? ReplyVotes.CONFIRMED_INDEX : replica.replicaIndex();
+    votes.addVotes(replicaIndex, replies.epoch(), buffer, replies.limit(), offset + length);
     mapVersion = Math.max(mapVersion, replies.mapVersion());
     reportConfirmedReplies(nowNs);
   }
@@ -59,7 +63,7 @@ final class ReplyReceiver {
   }
 
   /** Compares a sequencer's committed state with the replies confirmed so far. */
-  void checkStatus(SessionStatusDecoder status, Session session, long nowNs) {
+  void checkStatus(SessionStatusDecoder status, SessionAttempt session, long nowNs) {
     rollback.checkStatus(
         status, session, votes.getConfirmedSequence(), window.getStartNumber(), nowNs);
   }

@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  * other upstream replicas. A replica that has made this comparison itself sends a confirmed run.
  */
 final class ReplyVotes {
-  /** The index in {@link #runsBySlot} of the runs that any replica has sent as confirmed. */
-  static final int CONFIRMED_SLOT = NodeId.GROUP_SIZE;
+  /** The index in {@link #runsByReplica} of the runs that any replica has sent as confirmed. */
+  static final int CONFIRMED_INDEX = NodeId.GROUP_SIZE;
 
-  private final ReplyRunQueue[] runsBySlot = new ReplyRunQueue[CONFIRMED_SLOT + 1];
+  private final ReplyRunQueue[] runsByReplica = new ReplyRunQueue[CONFIRMED_INDEX + 1];
   private final ReplyRunReader reader = new ReplyRunReader();
   private final RequestWindow window;
   private long confirmedSequence;
@@ -25,14 +25,14 @@ final class ReplyVotes {
 
   ReplyVotes(RequestWindow window) {
     this.window = window;
-    Arrays.setAll(runsBySlot, _ -> new ReplyRunQueue());
+    Arrays.setAll(runsByReplica, _ -> new ReplyRunQueue());
   }
 
   /**
    * Takes the runs from {@code offset} to {@code endOffset}. They replace the replica's earlier
    * ones: after a divergence it is rebuilt and answers anew.
    */
-  void addVotes(int slot, int voteEpoch, Buffer buffer, int offset, int endOffset) {
+  void addVotes(int replicaIndex, int voteEpoch, Buffer buffer, int offset, int endOffset) {
     if (voteEpoch < epoch) {
       return;
     }
@@ -45,7 +45,7 @@ final class ReplyVotes {
         offset += ReplyRuns.getLength(buffer, offset)) {
       if (ReplyRuns.getStartNumber(buffer, offset) >= window.getStartNumber()
           && ReplyRuns.getEndNumber(buffer, offset) <= window.getEndNumber()) {
-        runsBySlot[slot].putRun(buffer, offset);
+        runsByReplica[replicaIndex].putRun(buffer, offset);
       }
     }
   }
@@ -64,7 +64,7 @@ final class ReplyVotes {
     for (ReplyRunQueue runs = findConfirmedQueue(); runs != null; runs = findConfirmedQueue()) {
       confirmedSequence = ReplyRuns.getLastSequence(runs.getBuffer(), runs.getStartOffset());
       window.reportReplies(reader.wrap(runs.getBuffer(), runs.getStartOffset()));
-      for (ReplyRunQueue queue : runsBySlot) {
+      for (ReplyRunQueue queue : runsByReplica) {
         while (queue.hasRunBefore(window.getStartNumber())) {
           queue.removeOldestRun();
         }
@@ -74,7 +74,7 @@ final class ReplyVotes {
 
   boolean hasUnconfirmedVote() {
     boolean hasVote = false;
-    for (ReplyRunQueue runs : runsBySlot) {
+    for (ReplyRunQueue runs : runsByReplica) {
       hasVote |= !runs.isEmpty();
     }
     return hasVote;
@@ -82,7 +82,7 @@ final class ReplyVotes {
 
   void clear() {
     epoch = 0;
-    for (ReplyRunQueue runs : runsBySlot) {
+    for (ReplyRunQueue runs : runsByReplica) {
       runs.clear();
     }
   }
@@ -93,12 +93,12 @@ final class ReplyVotes {
    */
   private @Nullable ReplyRunQueue findConfirmedQueue() {
     long number = window.getStartNumber();
-    if (runsBySlot[CONFIRMED_SLOT].startsAt(number)) {
-      return runsBySlot[CONFIRMED_SLOT];
+    if (runsByReplica[CONFIRMED_INDEX].startsAt(number)) {
+      return runsByReplica[CONFIRMED_INDEX];
     }
-    ReplyRunQueue previous = runsBySlot[NodeId.GROUP_SIZE - 1];
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      ReplyRunQueue runs = runsBySlot[slot];
+    ReplyRunQueue previous = runsByReplica[NodeId.GROUP_SIZE - 1];
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      ReplyRunQueue runs = runsByReplica[replicaIndex];
       if (runs.startsAt(number) && previous.startsAt(number) && runs.hasSameOldestRun(previous)) {
         return runs;
       }

@@ -41,7 +41,7 @@ final class RequestSender {
   private final RequestsEncoder header = new RequestsEncoder();
   private final Backlog backlog;
   private final RequestWindow window;
-  private final ProgressTimer progress;
+  private final RetransmissionTimer progress;
 
   private final int maxPayloadBytes;
   private final int maxDatagramsPerRoundTrip;
@@ -63,7 +63,7 @@ final class RequestSender {
   private long minDatagramsEndNs = Long.MIN_VALUE;
 
   RequestSender(
-      GatewayContext context, Backlog backlog, RequestWindow window, ProgressTimer progress) {
+      GatewayContext context, Backlog backlog, RequestWindow window, RetransmissionTimer progress) {
     this.backlog = backlog;
     this.window = window;
     this.progress = progress;
@@ -124,7 +124,7 @@ final class RequestSender {
    * Sends a message without requests, to which the leader reports a gap if the last ones were lost.
    * It queues behind them, so a leader that is only slow causes no retransmission.
    */
-  void sendTailProbe(Session session, Outbox outbox) {
+  void sendTailProbe(SessionAttempt session, Outbox outbox) {
     claimMessage(session, outbox, getNextNumber(), 0);
   }
 
@@ -156,7 +156,7 @@ final class RequestSender {
    * Returns whether any were due. Before the coalescing delay has ended, a partial datagram stays
    * queued behind full ones.
    */
-  boolean sendDueRequests(Session session, Outbox outbox, long nowNs) {
+  boolean sendDueRequests(SessionAttempt session, Outbox outbox, long nowNs) {
     if (nowNs < getNextDeadlineNs()) {
       return false;
     }
@@ -164,13 +164,13 @@ final class RequestSender {
     return true;
   }
 
-  void sendAllRequests(Session session, Outbox outbox, long nowNs) {
+  void sendAllRequests(SessionAttempt session, Outbox outbox, long nowNs) {
     if (hasSendableBatch()) {
       sendRequests(session, outbox, /* skipsDelay= */ true, nowNs);
     }
   }
 
-  private void sendRequests(Session session, Outbox outbox, boolean skipsDelay, long nowNs) {
+  private void sendRequests(SessionAttempt session, Outbox outbox, boolean skipsDelay, long nowNs) {
     for (int messageCount = 0;
         messageCount < MAX_MESSAGES_PER_CYCLE
             && hasSendableBatch()
@@ -187,7 +187,7 @@ final class RequestSender {
         <= outbox.getRemainingLength();
   }
 
-  private void sendMessage(Session session, Outbox outbox, long nowNs) {
+  private void sendMessage(SessionAttempt session, Outbox outbox, long nowNs) {
     RequestBatch batch = window.peekRetransmission();
     if (batch == null) {
       batch = window.addBatch(backlog.removeForTransmission(), nowNs);
@@ -207,7 +207,7 @@ final class RequestSender {
   }
 
   private void sendSmallDatagrams(
-      Session session, Outbox outbox, RequestBatch batch, int payloadBytes) {
+      SessionAttempt session, Outbox outbox, RequestBatch batch, int payloadBytes) {
     Buffer records = batch.getRecords();
     outbox.flush();
     long number = batch.getStartNumber();
@@ -226,7 +226,8 @@ final class RequestSender {
   }
 
   /** Encodes the fields of a message, and returns the offset of its records. */
-  private int claimMessage(Session session, Outbox outbox, long firstNumber, int recordBytes) {
+  private int claimMessage(
+      SessionAttempt session, Outbox outbox, long firstNumber, int recordBytes) {
     int offset = outbox.claim(MessageType.REQUESTS, RequestsEncoder.BLOCK_LENGTH + recordBytes);
     return header
         .wrap(outbox.getBuffer(), offset)

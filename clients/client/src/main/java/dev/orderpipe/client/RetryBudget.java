@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * journal/one-core-failover.md.
  */
 final class RetryBudget {
-  /** The backoff of the {@link ProgressTimer} suffices for this many. */
+  /** The backoff of the {@link RetransmissionTimer} suffices for this many. */
   private static final int UNLIMITED_GATEWAY_COUNT = 20;
 
   private static final long INTERVAL_PER_GATEWAY_NS = TimeUnit.MILLISECONDS.toNanos(3);

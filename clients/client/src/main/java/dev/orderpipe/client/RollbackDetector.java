@@ -32,7 +32,7 @@ final class RollbackDetector {
    */
   void checkStatus(
       SessionStatusDecoder status,
-      Session session,
+      SessionAttempt session,
       long confirmedSequence,
       long confirmedCount,
       long nowNs) {
@@ -54,7 +54,7 @@ final class RollbackDetector {
 
   /** Other clients have filled the lost sequence numbers, so the log's length proves nothing. */
   private static boolean lacksRequests(
-      SessionStatusDecoder status, Session session, long confirmedCount) {
+      SessionStatusDecoder status, SessionAttempt session, long confirmedCount) {
     if (status.sessionNumber() != session.getNumber()) {
       return status.sessionNumber() < session.getNumber();
     }

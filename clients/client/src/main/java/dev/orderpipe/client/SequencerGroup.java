@@ -64,14 +64,16 @@ final class SequencerGroup {
   private final long activeProbeIntervalNs;
   private final long idleProbeIntervalNs;
   private long view = -1;
-  private int leaderSlot = NO_LEADER;
-  private int targetSlot;
+  private int leaderReplicaIndex = NO_LEADER;
+  private int targetReplicaIndex;
   private boolean lowDisk;
 
   /** The followers were not sent the last probe, so the leader answers for them. */
   private boolean isProbingOnlyLeader;
 
-  /** The member in {@code leaderSlot} last reported an earlier view, as a reverted log does. */
+  /**
+   * The member in {@code leaderReplicaIndex} last reported an earlier view, as a reverted log does.
+   */
   private boolean hasEarlierView;
 
   /** Cached, because each request reads it. */
@@ -88,9 +90,9 @@ final class SequencerGroup {
     this.idleProbeIntervalNs = idleProbeIntervalNs;
   }
 
-  void applyStatus(int senderSlot, SessionStatusDecoder status) {
-    memberSilences[senderSlot].reset();
-    if (isProbingOnlyLeader && senderSlot == leaderSlot) {
+  void applyStatus(int senderReplicaIndex, SessionStatusDecoder status) {
+    memberSilences[senderReplicaIndex].reset();
+    if (isProbingOnlyLeader && senderReplicaIndex == leaderReplicaIndex) {
       for (Silence silence : memberSilences) {
         silence.reset();
       }
@@ -99,30 +101,31 @@ final class SequencerGroup {
       // The other members' flags are older, and must not decide alone if this member restarts.
       Arrays.fill(availableFlags, true);
     } else {
-      availableFlags[senderSlot] = false;
+      availableFlags[senderReplicaIndex] = false;
     }
-    hasEarlierView = senderSlot == leaderSlot ? status.view() < view : hasEarlierView;
+    hasEarlierView =
+        senderReplicaIndex == leaderReplicaIndex ? status.view() < view : hasEarlierView;
     if (status.view() > view) {
       view = status.view();
-      leaderSlot = NO_LEADER;
+      leaderReplicaIndex = NO_LEADER;
       remainingHoldNs = 0;
     }
     if (status.view() == view
-        && status.leaderSlot() >= 0
-        && status.leaderSlot() < NodeId.GROUP_SIZE) {
-      leaderSlot = status.leaderSlot();
+        && status.leaderReplicaIndex() >= 0
+        && status.leaderReplicaIndex() < NodeId.GROUP_SIZE) {
+      leaderReplicaIndex = status.leaderReplicaIndex();
       if (status.fromLeader() != 0) {
         lowDisk = status.lowDisk() != 0;
-        confirmRoute(senderSlot);
+        confirmRoute(senderReplicaIndex);
       }
     }
     available = computeAvailability();
     selectTarget();
   }
 
-  private void confirmRoute(int senderSlot) {
-    boolean isRelayed = isRelay(senderSlot);
-    if (isRelayed && !isReachable(leaderSlot)) {
+  private void confirmRoute(int senderReplicaIndex) {
+    boolean isRelayed = isRelay(senderReplicaIndex);
+    if (isRelayed && !isReachable(leaderReplicaIndex)) {
       remainingHoldNs = RELAY_HOLD_NS;
     }
     if (isRelayed || remainingHoldNs <= 0) {
@@ -141,31 +144,36 @@ final class SequencerGroup {
       lossyRouteView = view;
       lossyRouteStartNs = nowNs;
     }
-    if (leaderSlot == NO_LEADER
+    if (leaderReplicaIndex == NO_LEADER
         || Math.min(delayNs, nowNs - lossyRouteStartNs) < LOSSY_ROUTE_TIMEOUT_NS) {
       return;
     }
     lossyRouteStartNs = nowNs;
     NodeId lossyTarget = getTarget();
     rotateTarget();
-    remainingHoldNs = targetSlot == leaderSlot ? 0 : RELAY_HOLD_NS;
+    remainingHoldNs = targetReplicaIndex == leaderReplicaIndex ? 0 : RELAY_HOLD_NS;
     LOG.info("Requests to {} are lost, so they now go to {}", lossyTarget, getTarget());
   }
 
-  /** Returns whether the member in {@code slot} must get the probe that was recorded last. */
-  boolean needsProbe(int slot) {
-    return !isProbingOnlyLeader || slot == leaderSlot;
+  /**
+   * Returns whether the member at {@code replicaIndex} must get the probe that was recorded last.
+   */
+  boolean needsProbe(int replicaIndex) {
+    return !isProbingOnlyLeader || replicaIndex == leaderReplicaIndex;
   }
 
   /** {@code isKeepAlive} is whether the probe has nothing to repair or report. */
   void recordProbe(boolean isKeepAlive, long nowNs) {
     isProbingOnlyLeader =
-        isKeepAlive && !hasEarlierView && targetSlot == leaderSlot && availableFlags[leaderSlot];
+        isKeepAlive
+            && !hasEarlierView
+            && targetReplicaIndex == leaderReplicaIndex
+            && availableFlags[leaderReplicaIndex];
     for (Silence silence : memberSilences) {
       isProbingOnlyLeader &= silence.outstandingCount == 0;
     }
     if (remainingHoldNs > 0) {
-      boolean isAnswered = memberSilences[leaderSlot].outstandingCount == 0;
+      boolean isAnswered = memberSilences[leaderReplicaIndex].outstandingCount == 0;
       remainingHoldNs = isAnswered ? remainingHoldNs - (nowNs - lastProbeNs) : RELAY_HOLD_NS;
     }
     // The cap keeps a pause of this process from counting as silence of the members.
@@ -184,7 +192,9 @@ final class SequencerGroup {
    * route and the availability.
    */
   long getProbeDeadlineNs(boolean isLossReportDue) {
-    if (isProbingOnlyLeader && leaderSlot != NO_LEADER && !availableFlags[leaderSlot]) {
+    if (isProbingOnlyLeader
+        && leaderReplicaIndex != NO_LEADER
+        && !availableFlags[leaderReplicaIndex]) {
       return 0; // Only the followers can tell an outage from a leader that is cut off.
     }
     boolean active =
@@ -197,8 +207,8 @@ final class SequencerGroup {
   }
 
   private boolean isAvailabilityCurrent() {
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      if (availableFlags[slot] && memberSilences[slot].outstandingCount == 0) {
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      if (availableFlags[replicaIndex] && memberSilences[replicaIndex].outstandingCount == 0) {
         return true;
       }
     }
@@ -211,8 +221,8 @@ final class SequencerGroup {
 
   /** One member's flag suffices, because a member that is cut off or recovering reports false. */
   private boolean computeAvailability() {
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      if (availableFlags[slot] && !memberSilences[slot].exceedsStatusTimeout()) {
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      if (availableFlags[replicaIndex] && !memberSilences[replicaIndex].exceedsStatusTimeout()) {
         return true;
       }
     }
@@ -237,11 +247,11 @@ final class SequencerGroup {
   }
 
   NodeId getTarget() {
-    return NodeId.of(Role.SEQUENCER, targetSlot);
+    return NodeId.of(Role.SEQUENCER, targetReplicaIndex);
   }
 
-  boolean isRelay(int slot) {
-    return slot == targetSlot && slot != leaderSlot;
+  boolean isRelay(int replicaIndex) {
+    return replicaIndex == targetReplicaIndex && replicaIndex != leaderReplicaIndex;
   }
 
   /** Prefers the leader; otherwise rotates over the reachable members until one relays to it. */
@@ -250,25 +260,25 @@ final class SequencerGroup {
       return; // Each return to a flapping link would stall the requests until it is found down.
     }
     remainingHoldNs = 0;
-    if (leaderSlot != NO_LEADER && isReachable(leaderSlot)) {
-      targetSlot = leaderSlot;
-    } else if (routeSilence.exceedsRouteTimeout() || !isReachable(targetSlot)) {
+    if (leaderReplicaIndex != NO_LEADER && isReachable(leaderReplicaIndex)) {
+      targetReplicaIndex = leaderReplicaIndex;
+    } else if (routeSilence.exceedsRouteTimeout() || !isReachable(targetReplicaIndex)) {
       rotateTarget();
     }
   }
 
   private void rotateTarget() {
     for (int step = 1; step < NodeId.GROUP_SIZE; step++) {
-      int slot = (targetSlot + step) % NodeId.GROUP_SIZE;
-      if (isReachable(slot)) {
-        targetSlot = slot;
+      int replicaIndex = (targetReplicaIndex + step) % NodeId.GROUP_SIZE;
+      if (isReachable(replicaIndex)) {
+        targetReplicaIndex = replicaIndex;
         routeSilence.reset();
         return;
       }
     }
   }
 
-  private boolean isReachable(int slot) {
-    return !memberSilences[slot].exceedsRouteTimeout();
+  private boolean isReachable(int replicaIndex) {
+    return !memberSilences[replicaIndex].exceedsRouteTimeout();
   }
 }

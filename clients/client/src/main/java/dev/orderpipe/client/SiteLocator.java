@@ -3,9 +3,9 @@ package dev.orderpipe.client;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.control.SessionStatusDecoder;
+import dev.orderpipe.protocol.replicaIndex.SiteMessage.MapRequest;
 import dev.orderpipe.protocol.site.SiteMap;
 import dev.orderpipe.protocol.site.Timeline;
-import dev.orderpipe.protocol.slot.SiteMessage.MapRequest;
 import dev.orderpipe.protocol.transport.SlotChannel;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -31,7 +31,7 @@ final class SiteLocator {
   private volatile SiteMap map = SiteMap.INITIAL;
   private long standbySequence;
   private long lastRequestNs = -IDLE_INTERVAL_NS;
-  private int nextSlot;
+  private int nextReplicaIndex;
 
   SiteLocator(SlotChannel channel, int principal, Listener listener) {
     this.channel = channel;
@@ -69,10 +69,13 @@ final class SiteLocator {
     if (map.standby().exists()
         && nowNs - lastRequestNs >= (isOverdue ? URGENT_INTERVAL_NS : IDLE_INTERVAL_NS)) {
       lastRequestNs = nowNs;
-      nextSlot = (nextSlot + 1) % NodeId.GROUP_SIZE;
+      nextReplicaIndex = (nextReplicaIndex + 1) % NodeId.GROUP_SIZE;
       channel.sendMessage(
-          new MapRequest(), principal, channel.getAddress(NodeId.of(Role.SEQUENCER, nextSlot)));
-      channel.sendMessage(new MapRequest(), principal, map.standby().getSequencerAddress(nextSlot));
+          new MapRequest(),
+          principal,
+          channel.getAddress(NodeId.of(Role.SEQUENCER, nextReplicaIndex)));
+      channel.sendMessage(
+          new MapRequest(), principal, map.standby().getSequencerAddress(nextReplicaIndex));
     }
   }
 

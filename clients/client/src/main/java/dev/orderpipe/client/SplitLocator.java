@@ -73,9 +73,9 @@ final class SplitLocator {
     boolean asksAll = isRetry || !isNextAtSource;
     retrySlot = (retrySlot + 1) % NodeId.GROUP_SIZE;
     for (PartitionLink link : links) {
-      for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-        if (link == source || (asksAll && slot == retrySlot)) {
-          link.requestSplit(child, NodeId.of(Role.SEQUENCER, slot));
+      for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+        if (link == source || (asksAll && replicaIndex == retrySlot)) {
+          link.requestSplit(child, NodeId.of(Role.SEQUENCER, replicaIndex));
         }
       }
     }

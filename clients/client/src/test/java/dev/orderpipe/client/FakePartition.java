@@ -29,15 +29,15 @@ import dev.orderpipe.protocol.partition.HashRange;
 import dev.orderpipe.protocol.partition.Split;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.RequestReader;
+import dev.orderpipe.protocol.replicaIndex.SiteMessage;
+import dev.orderpipe.protocol.replicaIndex.SplitMessage.SplitRequest;
+import dev.orderpipe.protocol.replicaIndex.SplitMessage.SplitUpdate;
 import dev.orderpipe.protocol.reply.ReplyRunWriter;
 import dev.orderpipe.protocol.reply.ReplyRuns;
 import dev.orderpipe.protocol.site.Admission;
 import dev.orderpipe.protocol.site.Site;
 import dev.orderpipe.protocol.site.SiteMap;
 import dev.orderpipe.protocol.site.Timeline;
-import dev.orderpipe.protocol.slot.SiteMessage;
-import dev.orderpipe.protocol.slot.SplitMessage.SplitRequest;
-import dev.orderpipe.protocol.slot.SplitMessage.SplitUpdate;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
 import dev.orderpipe.protocol.transport.Sender;
@@ -69,10 +69,10 @@ final class FakePartition {
   /** The stamped records. */
   final List<Buffer> records = new ArrayList<>();
 
-  /** By slot: the reason with which a reply replica answers, or null if it is silent. */
+  /** By replica index: the reason with which a reply replica answers, or null if it is silent. */
   final Reason[] replyReasons = {Reason.OK, Reason.OK, Reason.OK};
 
-  /** By slot: the epoch of the replies. */
+  /** By replica index: the epoch of the replies. */
   final int[] replyEpochs = {1, 1, 1};
 
   /** The number of log records from other sessions, which follow those of this one. */
@@ -246,7 +246,7 @@ final class FakePartition {
       case REPLY_NAK -> {
         nakCount++;
         sendReplies(
-            node.slot(),
+            node.replicaIndex(),
             new ReplyNakDecoder().wrap(body, 0, body.capacity(), VERSION).firstRequestNumber());
         return;
       }
@@ -259,7 +259,7 @@ final class FakePartition {
         claimStatus(node, client)
             .fromLeader(
                 Flags.encode(
-                    node.slot() == view % NodeId.GROUP_SIZE
+                    node.replicaIndex() == view % NodeId.GROUP_SIZE
                         || (relaysProbes && probe.relay() != 0)))
             .sessionId(isKnown ? toSessionId(client) : 0);
         return;
@@ -312,22 +312,24 @@ final class FakePartition {
     assertThat(number)
         .as("end of the request numbers sent")
         .isLessThanOrEqualTo(firstNewNumber + CREDIT);
-    IntStream.range(0, NodeId.GROUP_SIZE).forEach(slot -> sendReplies(slot, firstNewNumber));
+    IntStream.range(0, NodeId.GROUP_SIZE)
+        .forEach(replicaIndex -> sendReplies(replicaIndex, firstNewNumber));
 
     return true;
   }
 
-  private void sendReplies(int slot, long firstNumber) {
+  private void sendReplies(int replicaIndex, long firstNumber) {
     for (long number = firstNumber;
-        replyReasons[slot] != null && number < getNextRequestNumber();
+        replyReasons[replicaIndex] != null && number < getNextRequestNumber();
         number++) {
       Outbox outbox =
           transports
-              .get(NodeId.of(Role.REPLY, slot).index())
+              .get(NodeId.of(Role.REPLY, replicaIndex).index())
               .getClientOutbox(Sessions.getPrincipal(sessionId), sessionAddress);
       ReplyRunWriter writer = new ReplyRunWriter();
       boolean isRedirected = redirectedIndexes.get((int) (sessionStartIndex + number));
-      writer.addDecision((isRedirected ? Reason.WRONG_PARTITION : replyReasons[slot]).code());
+      writer.addDecision(
+          (isRedirected ? Reason.WRONG_PARTITION : replyReasons[replicaIndex]).code());
       Buffer run = writer.finishRun(number, sessionStartIndex + number + 1, 0);
       int length = ReplyRuns.getLength(run, 0);
       int offset = outbox.claim(MessageType.REPLIES, RepliesEncoder.BLOCK_LENGTH + length);
@@ -336,7 +338,7 @@ final class FakePartition {
               .wrap(outbox.getBuffer(), offset)
               .sessionId(sessionId)
               .sessionNumber(sessionNumber)
-              .epoch(replyEpochs[slot])
+              .epoch(replyEpochs[replicaIndex])
               .mapVersion(mapVersion)
               .confirmed(Flags.encode(confirmsReplies));
       outbox.getBuffer().putBytes(replies.limit(), run, 0, length);
@@ -358,7 +360,7 @@ final class FakePartition {
     return new SessionStatusEncoder()
         .wrap(outbox.getBuffer(), offset)
         .view(((long) siteMap.timeline().getGeneration() << Integer.SIZE) + view)
-        .leaderSlot((byte) (view % NodeId.GROUP_SIZE))
+        .leaderReplicaIndex((byte) (view % NodeId.GROUP_SIZE))
         .fromLeader((byte) 1)
         .available(Flags.encode(available))
         .lowDisk(Flags.encode(lowDisk))

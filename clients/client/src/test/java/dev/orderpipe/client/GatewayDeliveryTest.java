@@ -1,6 +1,6 @@
 package dev.orderpipe.client;
 
-import static dev.orderpipe.client.GatewayFixture.PROCESS_NAME;
+import static dev.orderpipe.client.SimulatedGatewayFixture.PROCESS_NAME;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,12 +26,12 @@ class GatewayDeliveryTest {
   private final Simulation simulation = new Simulation(1);
   private final SimulatedNetwork network = simulation.getNetwork();
   private final FakePartition partition;
-  private final GatewayFixture client;
+  private final SimulatedGatewayFixture client;
 
   GatewayDeliveryTest() throws IOException {
-    partition = GatewayFixture.startPartition(simulation, 0);
+    partition = SimulatedGatewayFixture.startPartition(simulation, 0);
     client =
-        new GatewayFixture(
+        new SimulatedGatewayFixture(
             simulation, FakePartition.createAccess(1, partition), GatewaySettings.DEFAULT);
   }
 
@@ -71,8 +71,8 @@ class GatewayDeliveryTest {
 
   @Test
   void shortBatchesFillTheirDatagramsWhileTheLeaderIsSlow() throws IOException {
-    GatewayFixture busy =
-        new GatewayFixture(
+    SimulatedGatewayFixture busy =
+        new SimulatedGatewayFixture(
             simulation,
             FakePartition.createAccess(1, /* gatewayCount= */ 200, List.of(partition)),
             GatewaySettings.DEFAULT);
@@ -90,8 +90,8 @@ class GatewayDeliveryTest {
 
   @Test
   void zeroCoalescingDelaySendsEachRequestAlone() throws IOException {
-    GatewayFixture eager =
-        new GatewayFixture(
+    SimulatedGatewayFixture eager =
+        new SimulatedGatewayFixture(
             simulation,
             FakePartition.createAccess(1, partition),
             GatewaySettings.DEFAULT.withMaxCoalescingDelay(Duration.ZERO));
@@ -190,8 +190,8 @@ class GatewayDeliveryTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void silentReplyReplicaDelaysNoAnswer(int slot) {
-    partition.replyReasons[slot] = null;
+  void silentReplyReplicaDelaysNoAnswer(int replicaIndex) {
+    partition.replyReasons[replicaIndex] = null;
     client.submitDeposit();
     simulation.runFor(ofMillis(2));
     assertThat(client.countResults(Reason.OK)).isEqualTo(1);
@@ -212,9 +212,9 @@ class GatewayDeliveryTest {
 
   @Test
   void stalledPartitionDelaysNoOther() throws IOException {
-    FakePartition second = GatewayFixture.startPartition(simulation, 1);
-    GatewayFixture both =
-        new GatewayFixture(
+    FakePartition second = SimulatedGatewayFixture.startPartition(simulation, 1);
+    SimulatedGatewayFixture both =
+        new SimulatedGatewayFixture(
             simulation, FakePartition.createAccess(1, partition, second), GatewaySettings.DEFAULT);
     Arrays.fill(partition.replyReasons, null);
     LongStream.rangeClosed(1, 100)

@@ -25,13 +25,14 @@ class GatewayOutcomeTest {
   private final FakePartition partition;
 
   GatewayOutcomeTest() throws IOException {
-    partition = GatewayFixture.startPartition(simulation, 0);
+    partition = SimulatedGatewayFixture.startPartition(simulation, 0);
   }
 
   @Test
   void outageRefusesOnlyWhatWasNeverTransmitted() throws IOException {
-    GatewayFixture client = connect(1, GatewaySettings.DEFAULT.withRequestTimeout(ofSeconds(2)));
-    simulation.getNetwork().isolate(GatewayFixture.PROCESS_NAME);
+    SimulatedGatewayFixture client =
+        connect(1, GatewaySettings.DEFAULT.withRequestTimeout(ofSeconds(2)));
+    simulation.getNetwork().isolate(SimulatedGatewayFixture.PROCESS_NAME);
     client.submitDeposits(CREDIT);
     simulation.runFor(ofMillis(1));
     client.submitDeposits(10);
@@ -51,7 +52,7 @@ class GatewayOutcomeTest {
 
   @Test
   void refusesAfterOneSecondWithoutReplies() throws IOException {
-    GatewayFixture client = connect();
+    SimulatedGatewayFixture client = connect();
     Arrays.fill(partition.replyReasons, null);
     client.submitDeposit();
     simulation.runFor(ofMillis(950));
@@ -62,7 +63,7 @@ class GatewayOutcomeTest {
 
   @Test
   void pauseOfTheGatewayItselfRefusesNothing() throws IOException {
-    GatewayFixture client = connect();
+    SimulatedGatewayFixture client = connect();
     client.submitDeposits(3 * CREDIT);
     client.process.pause();
     simulation.runFor(ofSeconds(5));
@@ -73,7 +74,7 @@ class GatewayOutcomeTest {
 
   @Test
   void followsTheSignalsOfTheSequencers() throws IOException {
-    GatewayFixture client = connect();
+    SimulatedGatewayFixture client = connect();
     partition.available = false;
     simulation.runFor(ofMillis(500));
     assertThat(client.submitDeposit()).isEqualTo(Reason.UNAVAILABLE);
@@ -92,7 +93,8 @@ class GatewayOutcomeTest {
 
   @Test
   void refusesRetriesWhileATimedOutRequestIsUnanswered() throws IOException {
-    GatewayFixture client = connect(1, GatewaySettings.DEFAULT.withRequestTimeout(ofMillis(50)));
+    SimulatedGatewayFixture client =
+        connect(1, GatewaySettings.DEFAULT.withRequestTimeout(ofMillis(50)));
     Arrays.fill(partition.replyReasons, null);
     client.submitDeposit();
     simulation.runFor(ofMillis(100));
@@ -105,7 +107,7 @@ class GatewayOutcomeTest {
 
   @Test
   void oneConfirmedReplyIsAnAnswer() throws IOException {
-    GatewayFixture client = connect();
+    SimulatedGatewayFixture client = connect();
     Arrays.fill(partition.replyReasons, 1, partition.replyReasons.length, null);
     partition.confirmsReplies = true;
     client.submitDeposit();
@@ -115,14 +117,15 @@ class GatewayOutcomeTest {
 
   @Test
   void fullQueueRefuses() throws IOException {
-    GatewayFixture client = connect(1, GatewaySettings.DEFAULT.withQueueCapacity(5));
+    SimulatedGatewayFixture client = connect(1, GatewaySettings.DEFAULT.withQueueCapacity(5));
     client.submitDeposits(5);
     assertThat(client.submitDeposit()).isEqualTo(Reason.OVERLOADED);
   }
 
   @Test
   void burstIsAdmittedWholeButItsDelayRefusesLaterRequests() throws IOException {
-    GatewayFixture client = connect(1, GatewaySettings.DEFAULT.withMaxQueueDelay(ofMillis(2)));
+    SimulatedGatewayFixture client =
+        connect(1, GatewaySettings.DEFAULT.withMaxQueueDelay(ofMillis(2)));
     client.submitDeposits(100 * CREDIT);
     simulation.runFor(ofMillis(4));
     assertThat(client.submitDeposit()).isEqualTo(Reason.OVERLOADED);
@@ -133,8 +136,11 @@ class GatewayOutcomeTest {
 
   @Test
   void overloadRefusesQueuedDepositsButPassesEveryCancelInOrder() throws IOException {
-    GatewayFixture client = connect(1, GatewaySettings.DEFAULT.withMaxQueueDelay(ofMillis(40)));
-    simulation.getNetwork().setOutboundDelay(GatewayFixture.PROCESS_NAME, ofMillis(1), ofMillis(1));
+    SimulatedGatewayFixture client =
+        connect(1, GatewaySettings.DEFAULT.withMaxQueueDelay(ofMillis(40)));
+    simulation
+        .getNetwork()
+        .setOutboundDelay(SimulatedGatewayFixture.PROCESS_NAME, ofMillis(1), ofMillis(1));
     List<Buffer> cancels = new ArrayList<>();
     int queuedCount = 0;
     for (int step = 0; step < 200; step++) {
@@ -142,7 +148,7 @@ class GatewayOutcomeTest {
         queuedCount += client.submitDeposit() == null ? 1 : 0;
       }
       Request cancel = new Request().setCancel(1, "C-" + step, "O-" + step);
-      cancels.add(GatewayFixture.copyRecord(cancel));
+      cancels.add(SimulatedGatewayFixture.copyRecord(cancel));
       assertThat(client.submit(cancel)).as("cancel %d", step).isNull();
       simulation.runFor(ofMillis(1));
     }
@@ -159,10 +165,10 @@ class GatewayOutcomeTest {
 
   @Test
   void fencedGatewayReportsUnknownAndDoesNotReopen() throws IOException {
-    GatewayFixture first = connect();
+    SimulatedGatewayFixture first = connect();
     Arrays.fill(partition.replyReasons, null);
     first.submitDeposit();
-    GatewayFixture second = connect();
+    SimulatedGatewayFixture second = connect();
     simulation.runFor(ofSeconds(2));
 
     assertThat(first.results).extracting(Result::getReason).containsExactly(Reason.SESSION_LOST);
@@ -173,7 +179,7 @@ class GatewayOutcomeTest {
 
   @Test
   void operatorReopensAnExpiredSession() throws IOException {
-    GatewayFixture client = connect(Principals.OPERATOR, GatewaySettings.DEFAULT);
+    SimulatedGatewayFixture client = connect(Principals.OPERATOR, GatewaySettings.DEFAULT);
     partition.closeSession();
     client.submitDeposit();
     simulation.runFor(ofMillis(100));
@@ -186,7 +192,7 @@ class GatewayOutcomeTest {
 
   @Test
   void closeFromTheHandlerReportsEveryRequestOnce() throws IOException {
-    GatewayFixture client = connect();
+    SimulatedGatewayFixture client = connect();
     client.resultAction = client.gateway::close;
     client.submitDeposits(10 * CREDIT);
     simulation.runFor(ofSeconds(1));
@@ -201,7 +207,7 @@ class GatewayOutcomeTest {
   @ParameterizedTest
   @CsvSource({"0, OK", "0, ID_CONFLICT", "20270109, DAY_CLOSED", "20270301, DAY_NOT_STARTED"})
   void sendsAndReportsTheTradingDayOfTheRequest(int tradingDay, Reason reply) throws IOException {
-    GatewayFixture client = connect();
+    SimulatedGatewayFixture client = connect();
     Arrays.fill(partition.replyReasons, reply);
     Request deposit = new Request().setDeposit(1, "D-1", 1).setTradingDay(tradingDay);
 
@@ -209,14 +215,14 @@ class GatewayOutcomeTest {
     simulation.runFor(ofMillis(10));
 
     assertThat(partition.records.getFirst().byteArray())
-        .isEqualTo(GatewayFixture.copyRecord(deposit).byteArray());
+        .isEqualTo(SimulatedGatewayFixture.copyRecord(deposit).byteArray());
     assertThat(client.results.getFirst().getReason()).isEqualTo(reply);
     assertThat(client.results.getFirst().getTradingDay()).isEqualTo(tradingDay);
   }
 
   @Test
   void aHandlerThatThrowsStillGetsEveryResultOnce() throws IOException {
-    GatewayFixture client = connect();
+    SimulatedGatewayFixture client = connect();
     List<RuntimeException> failures = new ArrayList<>();
     client.failureAction = failures::add;
     client.resultAction =
@@ -237,7 +243,7 @@ class GatewayOutcomeTest {
 
   @Test
   void aHandlerThatPollsGetsAnErrorAndEveryResultOnce() throws IOException {
-    GatewayFixture client = connect();
+    SimulatedGatewayFixture client = connect();
     List<RuntimeException> failures = new ArrayList<>();
     client.failureAction = failures::add;
     client.resultAction = () -> client.gateway.doWork(client.process.getClock().getMonotonicNs());
@@ -279,7 +285,8 @@ class GatewayOutcomeTest {
             FakePartition.createAccess(1, partition).config(),
             1,
             FakePartition.NODE_KEY.deriveClientKey(2));
-    GatewayFixture client = new GatewayFixture(simulation, access, GatewaySettings.DEFAULT);
+    SimulatedGatewayFixture client =
+        new SimulatedGatewayFixture(simulation, access, GatewaySettings.DEFAULT);
     assertThat(client.gateway.finishConnect()).isFalse();
     simulation.runFor(ofSeconds(5));
     assertThatThrownBy(client.gateway::finishConnect)
@@ -287,12 +294,13 @@ class GatewayOutcomeTest {
         .hasMessageContaining("the key of gateway 1 is wrong");
   }
 
-  private GatewayFixture connect() throws IOException {
+  private SimulatedGatewayFixture connect() throws IOException {
     return connect(1, GatewaySettings.DEFAULT);
   }
 
-  private GatewayFixture connect(int principal, GatewaySettings settings) throws IOException {
-    return new GatewayFixture(
+  private SimulatedGatewayFixture connect(int principal, GatewaySettings settings)
+      throws IOException {
+    return new SimulatedGatewayFixture(
         simulation, FakePartition.createAccess(principal, partition), settings);
   }
 }

@@ -30,14 +30,14 @@ class GatewaySplitTest {
 
   GatewaySplitTest() throws IOException {
     while (partitions.size() < 4) {
-      partitions.add(GatewayFixture.startPartition(simulation, partitions.size()));
+      partitions.add(SimulatedGatewayFixture.startPartition(simulation, partitions.size()));
     }
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 3, 40})
   void keepsEachAccountsOrderThroughSplits(int stepsBetweenSplits) throws IOException {
-    GatewayFixture client = startGateway();
+    SimulatedGatewayFixture client = startGateway();
     submitSteps(client, 10);
     splitPartition(0, 1, 2L << 62);
     submitSteps(client, stepsBetweenSplits);
@@ -54,7 +54,7 @@ class GatewaySplitTest {
     splitPartition(0, 1, 2L << 62);
     splitPartition(1, 2, 3L << 62);
     splitPartition(0, 3, QUARTER);
-    GatewayFixture client = startGateway();
+    SimulatedGatewayFixture client = startGateway();
 
     assertThat(client.gateway.finishConnect()).isTrue();
     assertThat(client.gateway.getPartitionCount()).isEqualTo(4);
@@ -64,7 +64,7 @@ class GatewaySplitTest {
 
   @Test
   void holdsRequestsAndKeepsTheDayWhileTheChildStarts() throws IOException {
-    GatewayFixture client = startGateway();
+    SimulatedGatewayFixture client = startGateway();
     int day = client.gateway.getTradingDay(0);
     partitions.get(1).available = false;
     splitPartition(0, 1, 2L << 62);
@@ -79,7 +79,7 @@ class GatewaySplitTest {
 
   @Test
   void reportsNoResultBeforeItKnowsThePrecedingSplit() throws IOException {
-    GatewayFixture client = startGateway();
+    SimulatedGatewayFixture client = startGateway();
     partitions.getFirst().answersSplitRequests = false;
     splitPartition(0, 1, 2L << 62);
     submitSteps(client, 100);
@@ -91,7 +91,7 @@ class GatewaySplitTest {
 
   @Test
   void commandsForAllPartitionsReachEachChildOnceAndInOrder() throws IOException {
-    GatewayFixture client = startGateway();
+    SimulatedGatewayFixture client = startGateway();
     List<Buffer> expected = new ArrayList<>();
     for (int price = 1; price <= 100; price++) {
       if (price == 10) {
@@ -100,7 +100,7 @@ class GatewaySplitTest {
         splitPartition(1, 2, 3L << 62);
       }
       Request command = new Request().setReferencePrice("IBM", price);
-      expected.add(GatewayFixture.copyRecord(command));
+      expected.add(SimulatedGatewayFixture.copyRecord(command));
       assertThat(client.submit(price % 2 == 0 ? command.setAllPartitions() : command)).isNull();
       simulation.runFor(Duration.ofNanos(100_000));
     }
@@ -123,8 +123,8 @@ class GatewaySplitTest {
     PartitionConfig child =
         FakePartition.createAccess(1, partitions.get(1)).config().partitions().getFirst();
     partitions.getFirst().otherRecordCount = 10;
-    GatewayFixture client =
-        new GatewayFixture(
+    SimulatedGatewayFixture client =
+        new SimulatedGatewayFixture(
             simulation,
             access.withConfig(access.config().withSplit(new Split(0, 1, QUARTER, 5), child)),
             GatewaySettings.DEFAULT);
@@ -136,7 +136,7 @@ class GatewaySplitTest {
 
   @Test
   void reportsTheChildsDecisionsAndClosesIfAPromotionLosesTheSplit() throws IOException {
-    GatewayFixture client = startGateway();
+    SimulatedGatewayFixture client = startGateway();
     List<DataLoss> losses = new ArrayList<>();
     client.gateway.setDataLossHandler(losses::add);
     splitPartition(0, 1, 2L << 62);
@@ -158,8 +158,8 @@ class GatewaySplitTest {
     ClusterAccess access = FakePartition.createAccess(1, partitions.getFirst());
     PartitionConfig child =
         FakePartition.createAccess(1, partitions.get(1)).config().partitions().getFirst();
-    GatewayFixture client =
-        new GatewayFixture(
+    SimulatedGatewayFixture client =
+        new SimulatedGatewayFixture(
             simulation,
             access.withConfig(access.config().withSplit(new Split(0, 1, 2L << 62, 0), child)),
             GatewaySettings.DEFAULT);
@@ -169,8 +169,8 @@ class GatewaySplitTest {
     assertAcceptedInOrder(client);
   }
 
-  private GatewayFixture startGateway() throws IOException {
-    return new GatewayFixture(
+  private SimulatedGatewayFixture startGateway() throws IOException {
+    return new SimulatedGatewayFixture(
         simulation, FakePartition.createAccess(1, partitions.getFirst()), GatewaySettings.DEFAULT);
   }
 
@@ -179,7 +179,7 @@ class GatewaySplitTest {
   }
 
   /** Submits one deposit per account every 100 microseconds. A tag is the request's number. */
-  private void submitSteps(GatewayFixture client, int stepCount) {
+  private void submitSteps(SimulatedGatewayFixture client, int stepCount) {
     for (int step = 0; step < stepCount; step++) {
       for (int account = 1; account <= ACCOUNT_COUNT; account++) {
         Request deposit = new Request().setDeposit(account, "D-" + requestCount, 1);
@@ -190,7 +190,7 @@ class GatewaySplitTest {
     }
   }
 
-  private void assertAcceptedInOrder(GatewayFixture client) {
+  private void assertAcceptedInOrder(SimulatedGatewayFixture client) {
     simulation.runFor(Duration.ofMillis(90));
     assertThat(client.countResults(Reason.OK)).isEqualTo(requestCount);
     assertThat(client.resultTags.stream().sorted())

@@ -25,10 +25,10 @@ class HolderCheckTest {
   private static final GatewaySettings NO_TAKE_OVER = GatewaySettings.DEFAULT.withTakeOver(false);
 
   private final Simulation simulation = new Simulation(1);
-  private final FakePartition partition = GatewayFixture.startPartition(simulation, 0);
+  private final FakePartition partition = SimulatedGatewayFixture.startPartition(simulation, 0);
   private final ClusterAccess access = FakePartition.createAccess(1, partition);
-  private final GatewayFixture holder =
-      new GatewayFixture(simulation, access, GatewaySettings.DEFAULT);
+  private final SimulatedGatewayFixture holder =
+      new SimulatedGatewayFixture(simulation, access, GatewaySettings.DEFAULT);
 
   HolderCheckTest() throws IOException {}
 
@@ -71,9 +71,9 @@ class HolderCheckTest {
   @Test
   void waitsForTheFirstRecordOfANewCluster() throws IOException {
     Simulation newSimulation = new Simulation(2);
-    FakePartition newPartition = GatewayFixture.startPartition(newSimulation, 0);
-    GatewayFixture tool =
-        new GatewayFixture(
+    FakePartition newPartition = SimulatedGatewayFixture.startPartition(newSimulation, 0);
+    SimulatedGatewayFixture tool =
+        new SimulatedGatewayFixture(
             newSimulation,
             FakePartition.createAccess(1, newPartition),
             GatewaySettings.DEFAULT.withTestClusterOnly(true));
@@ -226,7 +226,8 @@ class HolderCheckTest {
   @Test
   void aProcessDoesNotYieldToAHolderThatItFencesInAnotherPartition() throws IOException {
     ClusterAccess twoPartitions =
-        FakePartition.createAccess(1, partition, GatewayFixture.startPartition(simulation, 1));
+        FakePartition.createAccess(
+            1, partition, SimulatedGatewayFixture.startPartition(simulation, 1));
     for (int number = 1; number <= 3; number++) {
       simulation.getNetwork().isolate("p1-sequencer-" + number);
     }
@@ -257,7 +258,8 @@ class HolderCheckTest {
   @Test
   void aSessionLeftInAnUnreachablePartitionBlocksOnlyThatPartition() throws IOException {
     ClusterAccess twoPartitions =
-        FakePartition.createAccess(1, partition, GatewayFixture.startPartition(simulation, 1));
+        FakePartition.createAccess(
+            1, partition, SimulatedGatewayFixture.startPartition(simulation, 1));
     SimulatedProcess firstProcess = simulation.createProcess("first");
     Gateway first = new Gateway(firstProcess, twoPartitions, GatewaySettings.DEFAULT, (_, _) -> {});
     firstProcess.start(first);
@@ -285,7 +287,8 @@ class HolderCheckTest {
   @Test
   void exactlyOneProcessSurvives() throws IOException {
     ClusterAccess twoPartitions =
-        FakePartition.createAccess(1, partition, GatewayFixture.startPartition(simulation, 1));
+        FakePartition.createAccess(
+            1, partition, SimulatedGatewayFixture.startPartition(simulation, 1));
     holder.gateway.close();
     RandomGenerator random = simulation.createRandom();
     for (int round = 0; round < 30; round++) {
@@ -377,7 +380,8 @@ class HolderCheckTest {
   /** The older process holds partition 0. The newer one holds partition 1, and reaches neither. */
   private Contenders startContendersInSeparatePartitions() throws IOException {
     ClusterAccess twoPartitions =
-        FakePartition.createAccess(1, partition, GatewayFixture.startPartition(simulation, 1));
+        FakePartition.createAccess(
+            1, partition, SimulatedGatewayFixture.startPartition(simulation, 1));
     holder.gateway.close();
     SimulatedProcess olderProcess = simulation.createProcess("older");
     disconnectFromPartition("older", 1);

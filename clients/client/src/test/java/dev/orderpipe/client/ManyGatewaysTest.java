@@ -1,6 +1,6 @@
 package dev.orderpipe.client;
 
-import static dev.orderpipe.client.GatewayFixture.PROCESS_NAME;
+import static dev.orderpipe.client.SimulatedGatewayFixture.PROCESS_NAME;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,9 +18,9 @@ import org.junit.jupiter.api.Test;
 class ManyGatewaysTest {
   private final Simulation simulation = new Simulation(1);
   private final SimulatedNetwork network = simulation.getNetwork();
-  private final FakePartition partition = GatewayFixture.startPartition(simulation, 0);
-  private final GatewayFixture client =
-      new GatewayFixture(
+  private final FakePartition partition = SimulatedGatewayFixture.startPartition(simulation, 0);
+  private final SimulatedGatewayFixture client =
+      new SimulatedGatewayFixture(
           simulation,
           FakePartition.createAccess(1, /* gatewayCount= */ 200, List.of(partition)),
           GatewaySettings.DEFAULT);

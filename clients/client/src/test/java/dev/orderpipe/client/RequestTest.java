@@ -62,7 +62,7 @@ class RequestTest {
   @ParameterizedTest
   @MethodSource("createLongestRequests")
   void encodesARecordThatTheClusterAccepts(Request content) {
-    Buffer record = GatewayFixture.copyRecord(content);
+    Buffer record = SimulatedGatewayFixture.copyRecord(content);
     BatchWriter batch = new BatchWriter(Limits.MIN_DATAGRAM_BYTES);
     batch.beginBatch(1, 0);
     batch.beginRun(Sessions.FIRST_OPERATOR, 0, 0);
@@ -81,11 +81,12 @@ class RequestTest {
   void asciiTextIsEncodedAndCheckedLikeAString() {
     byte[] bytes = "-ORDER-0001\u00e9".getBytes(StandardCharsets.ISO_8859_1);
     assertThat(
-            GatewayFixture.copyRecord(
+            SimulatedGatewayFixture.copyRecord(
                     new Request().setDeposit(1, new AsciiText().wrap(bytes, 1, 10), 1))
                 .byteArray())
         .isEqualTo(
-            GatewayFixture.copyRecord(new Request().setDeposit(1, "ORDER-0001", 1)).byteArray());
+            SimulatedGatewayFixture.copyRecord(new Request().setDeposit(1, "ORDER-0001", 1))
+                .byteArray());
     assertThatThrownBy(() -> new Request().setDeposit(1, new AsciiText().wrap(bytes, 1, 11), 1))
         .hasMessageContaining("ORDER-0001\u00e9");
     assertThatThrownBy(() -> new Request().setDeposit(1, "\u0141", 1))
@@ -132,9 +133,10 @@ class RequestTest {
   @Test
   void newContentClearsTheDaysAndTheResendFlag() {
     request.setFill(1, "F", "A", 1, 1, 20270109).setPossibleResend(true).setTradingDay(20270110);
-    RequestReader first = new RequestReader().wrap(GatewayFixture.copyRecord(request), 0);
+    RequestReader first = new RequestReader().wrap(SimulatedGatewayFixture.copyRecord(request), 0);
     RequestReader second =
-        new RequestReader().wrap(GatewayFixture.copyRecord(request.setFill(1, "F", "A", 1, 1)), 0);
+        new RequestReader()
+            .wrap(SimulatedGatewayFixture.copyRecord(request.setFill(1, "F", "A", 1, 1)), 0);
 
     assertThat(List.of(first.getTradingDay(), first.getOrderDay(), first.isPossibleResend()))
         .containsExactly(20270110, 20270109, true);

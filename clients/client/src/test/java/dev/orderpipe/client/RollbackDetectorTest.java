@@ -13,9 +13,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RollbackDetectorTest {
   private final Simulation simulation = new Simulation(1);
-  private final FakePartition partition = GatewayFixture.startPartition(simulation, 0);
-  private final GatewayFixture client =
-      new GatewayFixture(
+  private final FakePartition partition = SimulatedGatewayFixture.startPartition(simulation, 0);
+  private final SimulatedGatewayFixture client =
+      new SimulatedGatewayFixture(
           simulation, FakePartition.createAccess(1, partition), GatewaySettings.DEFAULT);
 
   RollbackDetectorTest() throws IOException {

@@ -56,15 +56,15 @@ class SequencerGroupTest {
         /* isKeepAlive= */ false, group.getProbeDeadlineNs(/* isLossReportDue= */ false));
   }
 
-  /** The member in slot 0 leads. */
-  private void applyStatus(int slot, boolean available) {
+  /** The member in replica index 0 leads. */
+  private void applyStatus(int replicaIndex, boolean available) {
     Buffer message = new Buffer(SessionStatusEncoder.BLOCK_LENGTH);
     new SessionStatusEncoder()
         .wrap(message, 0)
-        .fromLeader(Flags.encode(slot == 0))
+        .fromLeader(Flags.encode(replicaIndex == 0))
         .available(Flags.encode(available));
     group.applyStatus(
-        slot,
+        replicaIndex,
         new SessionStatusDecoder()
             .wrap(message, 0, message.capacity(), SessionStatusDecoder.SCHEMA_VERSION));
   }

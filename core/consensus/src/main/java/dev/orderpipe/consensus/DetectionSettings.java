@@ -8,7 +8,7 @@ import java.time.Duration;
  * @param minSilenceMargin how late a heartbeat may be; the margin grows with the observed lateness
  * @param latenessDecay the time constant with which the margin forgets that lateness
  * @param minSlowExcess the least delay, beyond that of its peers, for which a member is slow
- * @param delayWindow the period of that comparison; a verdict takes at least four
+ * @param delayWindow the period of that comparison; a result takes at least four
  * @param permitsOverrides whether a successor's probation, and for a severe excess every rule
  *     against flapping, may be overridden. On shared cores, leading alone causes such an excess.
  */

@@ -11,7 +11,7 @@ import dev.orderpipe.protocol.Buffer;
  * up the received messages, call {@link #doWork}, {@link #append} and then {@link #flush}.
  */
 public interface ReplicatedLog extends Agent {
-  /** The result of {@link #getLeaderSlot} while no view is established. */
+  /** The result of {@link #getLeaderReplicaIndex} while no view is established. */
   int NO_LEADER = -1;
 
   MemberState getState();
@@ -21,8 +21,8 @@ public interface ReplicatedLog extends Agent {
 
   long getView();
 
-  /** Returns the slot of the leader of the established view, or {@link #NO_LEADER}. */
-  int getLeaderSlot();
+  /** Returns the replica index of the leader of the established view, or {@link #NO_LEADER}. */
+  int getLeaderReplicaIndex();
 
   /** Returns the index of the last entry or snapshot that the listener has received. */
   long getCommitIndex();
@@ -69,8 +69,11 @@ public interface ReplicatedLog extends Agent {
   /** Starts one disk write for the entries appended so far, and queues them for the followers. */
   void flush();
 
-  /** Returns whether the member in {@code slot} runs, and is clearly slower than both others. */
-  boolean isSlow(int slot);
+  /**
+   * Returns whether the member at {@code replicaIndex} runs, and is clearly slower than both
+   * others.
+   */
+  boolean isSlow(int replicaIndex);
 
   /** Makes the leader give up its view. Has no effect on other members. */
   void abdicate(String cause);
@@ -88,11 +91,11 @@ public interface ReplicatedLog extends Agent {
   void recordSaturation();
 
   /**
-   * Excludes {@code slot} from leading as long as the other two members are responsive. An excluded
-   * leader offers a handover. Every member should make this call when it applies a membership
-   * change.
+   * Excludes {@code replicaIndex} from leading as long as the other two members are responsive. An
+   * excluded leader offers a handover. Every member should make this call when it applies a
+   * membership change.
    */
-  void setExcluded(int slot, boolean excluded);
+  void setExcluded(int replicaIndex, boolean excluded);
 
   /**
    * Reads about 1 MiB of committed entries in the background, starting at {@code firstIndex}, which

@@ -43,8 +43,8 @@ class ExhaustedHandoverBudgetTest extends GroupScenario {
     second.start();
     assertGroupCommits();
     for (TestMember member : group.members) {
-      member.log.setExcluded(leader.slot, true);
-      member.log.setExcluded(third.slot, true);
+      member.log.setExcluded(leader.replicaIndex, true);
+      member.log.setExcluded(third.replicaIndex, true);
     }
 
     refuseRequests(leader, /* maxMillis= */ 3000);

@@ -74,9 +74,9 @@ class FailureDetectionTest extends GroupScenario {
 
   @ParameterizedTest
   @CsvSource({"0, 1", "0, 2", "1, 0", "1, 2", "2, 0", "2, 1"})
-  void oneBrokenLinkChangesNoView(int sourceSlot, int targetSlot) {
+  void oneBrokenLinkChangesNoView(int sourceReplicaIndex, int targetReplicaIndex) {
     group.network.setLinkLoss(
-        group.members.get(sourceSlot).name, group.members.get(targetSlot).name, 1);
+        group.members.get(sourceReplicaIndex).name, group.members.get(targetReplicaIndex).name, 1);
     group.runForMillis(1000);
     group.commitEntries(200);
     group.network.heal();

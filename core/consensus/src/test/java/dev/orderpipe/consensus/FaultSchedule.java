@@ -117,7 +117,7 @@ final class FaultSchedule {
     long view =
         group.members.stream().mapToLong(member -> member.log.getView()).max().orElseThrow();
     return group.members.get(
-        random.nextInt(3) == 0 ? ViewState.getLeaderSlot(view) : random.nextInt(3));
+        random.nextInt(3) == 0 ? ViewState.getLeaderReplicaIndex(view) : random.nextInt(3));
   }
 
   private void injectProcessFault(TestMember member) {
@@ -151,10 +151,10 @@ final class FaultSchedule {
   }
 
   private void changeUsage(TestMember member) {
-    backups[member.slot] = member.dataDisk.createCopy();
+    backups[member.replicaIndex] = member.dataDisk.createCopy();
     entriesPerInterval = random.nextInt(6);
     boolean excluded = random.nextInt(3) == 0;
-    group.members.forEach(each -> each.log.setExcluded(member.slot, excluded));
+    group.members.forEach(each -> each.log.setExcluded(member.replicaIndex, excluded));
     if (member.isRunning() && random.nextBoolean()) {
       member.log.abdicate("the test requests it");
     }
@@ -175,8 +175,8 @@ final class FaultSchedule {
     if (random.nextBoolean()) {
       member.losePower();
     }
-    SimulatedDisk backup = backups[member.slot];
-    backups[member.slot] = member.dataDisk.createCopy();
+    SimulatedDisk backup = backups[member.replicaIndex];
+    backups[member.replicaIndex] = member.dataDisk.createCopy();
     if (backup != null && random.nextBoolean()) {
       member.dataDisk.restore(backup);
     } else if (random.nextBoolean()) {

@@ -67,10 +67,10 @@ abstract class GroupScenario {
           }
         });
     return MemberContext.create(
-        member.slot,
+        member.replicaIndex,
         group.settings,
         process,
-        group.createTransport(process, member.slot),
+        group.createTransport(process, member.replicaIndex),
         new LogStore(process, group.settings.store(), member.dataDisk, member.proofDisk));
   }
 

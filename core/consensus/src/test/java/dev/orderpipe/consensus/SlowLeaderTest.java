@@ -60,7 +60,7 @@ class SlowLeaderTest extends GroupScenario {
     group.useFullSizeEntries();
     setDelay(leader, 2, 2);
     runHeavyLoad(2000);
-    assertThat(second.log.isSlow(leader.slot)).isTrue();
+    assertThat(second.log.isSlow(leader.replicaIndex)).isTrue();
     assertThat(leader.log.getView()).isEqualTo(firstView);
 
     runLoad(5000);
@@ -224,13 +224,13 @@ class SlowLeaderTest extends GroupScenario {
   private void assertOneHandover() {
     runLoad(1000);
     assertThat(group.getLeader()).isSameAs(second);
-    assertThat(second.log.isSlow(leader.slot)).isTrue();
+    assertThat(second.log.isSlow(leader.replicaIndex)).isTrue();
     runLoad(3000);
     group.network.heal();
     leader.dataDisk.setLatency(Duration.ZERO, Duration.ZERO);
     runLoad(2000);
 
-    assertThat(second.log.isSlow(leader.slot)).isFalse();
+    assertThat(second.log.isSlow(leader.replicaIndex)).isFalse();
     assertThat(second.log.getView()).isEqualTo(firstView + 1);
     assertGroupCommits();
   }
@@ -238,7 +238,7 @@ class SlowLeaderTest extends GroupScenario {
   private void delayEachLeader(int delayMillis, int durationMillis) {
     for (int elapsed = 0; elapsed < durationMillis; elapsed += 100) {
       group.network.heal();
-      TestMember current = group.members.get(ViewState.getLeaderSlot(second.log.getView()));
+      TestMember current = group.members.get(ViewState.getLeaderReplicaIndex(second.log.getView()));
       setDelay(current, delayMillis, delayMillis);
       runLoad(100);
     }

@@ -48,7 +48,9 @@ public final class TestGroup {
     random = simulation.createRandom();
     partition = SimulatedPartition.SMALLEST_DATAGRAMS.withNodeKey(Key.generate(random));
     members =
-        IntStream.range(0, NodeId.GROUP_SIZE).mapToObj(slot -> new TestMember(this, slot)).toList();
+        IntStream.range(0, NodeId.GROUP_SIZE)
+            .mapToObj(replicaIndex -> new TestMember(this, replicaIndex))
+            .toList();
   }
 
   void formatAndStart() throws IOException {
@@ -65,8 +67,8 @@ public final class TestGroup {
     }
   }
 
-  Transport createTransport(Environment environment, int slot) {
-    return partition.openNodeTransport(environment, NodeId.of(Role.SEQUENCER, slot));
+  Transport createTransport(Environment environment, int replicaIndex) {
+    return partition.openNodeTransport(environment, NodeId.of(Role.SEQUENCER, replicaIndex));
   }
 
   /** Gives each later entry its own datagram, which a filter can recognize by its length. */
@@ -114,9 +116,9 @@ public final class TestGroup {
     return findLeader().orElseThrow();
   }
 
-  /** Returns the member {@code distance} slots after {@code member}. */
+  /** Returns the member {@code distance} replica indexes after {@code member}. */
   TestMember getSuccessor(TestMember member, int distance) {
-    return members.get((member.slot + distance) % NodeId.GROUP_SIZE);
+    return members.get((member.replicaIndex + distance) % NodeId.GROUP_SIZE);
   }
 
   long getCount(String metricName) {
@@ -149,7 +151,7 @@ public final class TestGroup {
             member ->
                 member.log.getState() == MemberState.ACTIVE
                     && member.log.getView() == leader.log.getView()
-                    && member.log.getLeaderSlot() == leader.slot
+                    && member.log.getLeaderReplicaIndex() == leader.replicaIndex
                     && member.log.getCommitIndex() == leader.log.getLastIndex()
                     && member.log.getCommitIndex() == history.getLastIndex());
   }

@@ -16,12 +16,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** One slot of a {@link TestGroup}: its disks, and the process that currently uses them. */
+/**
+ * One replica index of a {@link TestGroup}: its disks, and the process that currently uses them.
+ */
 final class TestMember implements Agent, ReadHandler {
   final String name;
   final SimulatedDisk dataDisk;
   final SimulatedDisk proofDisk;
-  final int slot;
+  final int replicaIndex;
   SimulatedProcess process;
   LogMember log;
 
@@ -31,10 +33,10 @@ final class TestMember implements Agent, ReadHandler {
   private long nextReadIndex;
   private boolean reading;
 
-  TestMember(TestGroup group, int slot) {
+  TestMember(TestGroup group, int replicaIndex) {
     this.group = group;
-    this.slot = slot;
-    name = NodeId.of(Role.SEQUENCER, slot).toString();
+    this.replicaIndex = replicaIndex;
+    name = NodeId.of(Role.SEQUENCER, replicaIndex).toString();
     dataDisk = group.simulation.createDisk();
     proofDisk = group.simulation.createDisk();
   }
@@ -46,8 +48,8 @@ final class TestMember implements Agent, ReadHandler {
     }
     process = group.simulation.createProcess(name);
     metricsOfAllRuns.add(process.getMetrics());
-    transport = group.createTransport(process, slot);
-    log = LogMember.open(slot, group.settings, process, transport, dataDisk, proofDisk);
+    transport = group.createTransport(process, replicaIndex);
+    log = LogMember.open(replicaIndex, group.settings, process, transport, dataDisk, proofDisk);
     log.setListener(new CheckingListener(log, group.history, group.snapshotInterval));
     transport.getBulkTransport().listen(log);
     reading = false;

@@ -127,10 +127,10 @@ class ViewChangeTest extends GroupScenario {
     second.crash();
     second.start();
     assertGroupCommits();
-    int excludedSlot = group.members.indexOf(third);
-    group.members.forEach(member -> member.log.setExcluded(excludedSlot, true));
+    int excludedReplicaIndex = group.members.indexOf(third);
+    group.members.forEach(member -> member.log.setExcluded(excludedReplicaIndex, true));
 
-    group.members.forEach(member -> member.log.setExcluded(leader.slot, true));
+    group.members.forEach(member -> member.log.setExcluded(leader.replicaIndex, true));
     group.runForMillis(500);
 
     assertThat(group.getLeader()).isSameAs(keepsLeader ? leader : second);
@@ -208,7 +208,7 @@ class ViewChangeTest extends GroupScenario {
 
   @Test
   void excludedMemberLeadsOnlyIfNoOtherCan() {
-    group.members.forEach(member -> member.log.setExcluded(leader.slot, true));
+    group.members.forEach(member -> member.log.setExcluded(leader.replicaIndex, true));
     group.runUntil(second.log::isLeader);
     changeView();
     changeView();

@@ -84,11 +84,11 @@ class WitnessCheckTest extends GroupScenario {
   private void deliverResponses(Role stage, String responses) {
     long index = context.getLog().getLastIndex();
     long digest = group.history.getDigest(index);
-    String[] responsesBySlot = responses.split(" ", -1);
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      NodeId replica = NodeId.of(stage, slot);
+    String[] responsesByReplica = responses.split(" ", -1);
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      NodeId replica = NodeId.of(stage, replicaIndex);
       long nowMicros = context.environment().getClock().getEpochMicros();
-      switch (responsesBySlot[slot]) {
+      switch (responsesByReplica[replicaIndex]) {
         case "match" -> deliverResponse(replica, index, digest, 0, nowMicros);
         case "stale" -> deliverResponse(replica, index, digest, 1, nowMicros);
         case "late" -> deliverResponse(replica, index, digest, 0, nowMicros - 3_000_000);
@@ -96,7 +96,7 @@ class WitnessCheckTest extends GroupScenario {
         case "laterIndex" -> deliverResponse(replica, index + 1, digest, 0, nowMicros);
         case "held" -> deliverSpeculativeResponse(replica, index, digest);
         case "lost" -> deliverSpeculativeResponse(replica, index + 1, digest);
-        default -> assertThat(responsesBySlot[slot]).isEqualTo("silent");
+        default -> assertThat(responsesByReplica[replicaIndex]).isEqualTo("silent");
       }
     }
   }

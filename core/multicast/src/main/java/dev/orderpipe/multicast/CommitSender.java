@@ -45,16 +45,18 @@ public final class CommitSender implements Agent {
   @Override
   public int doWork(long nowNs) {
     int sendCount = 0;
-    for (int slot = 0; commitIndex > 0 && slot < NodeId.GROUP_SIZE; slot++) {
-      NodeId receiver = NodeId.of(Role.REPLY, slot);
+    for (int replicaIndex = 0;
+        commitIndex > 0 && replicaIndex < NodeId.GROUP_SIZE;
+        replicaIndex++) {
+      NodeId receiver = NodeId.of(Role.REPLY, replicaIndex);
       if (hasChanged) {
         boolean isSource =
             CopyMode.select(transport, transport.getNode(), receiver) == CopyMode.IMMEDIATE;
-        schedules[slot].recordChange(isSource ? 0 : LinkSender.MAX_DEFERRAL_NS, nowNs);
+        schedules[replicaIndex].recordChange(isSource ? 0 : LinkSender.MAX_DEFERRAL_NS, nowNs);
       }
-      if (nowNs >= schedules[slot].getDeadlineNs()) {
+      if (nowNs >= schedules[replicaIndex].getDeadlineNs()) {
         sendCommit(transport.getOutbox(receiver));
-        schedules[slot].recordSend(nowNs);
+        schedules[replicaIndex].recordSend(nowNs);
         sendCount++;
       }
     }
@@ -65,8 +67,10 @@ public final class CommitSender implements Agent {
   @Override
   public long getNextDeadlineNs() {
     long deadlineNs = Long.MAX_VALUE;
-    for (int slot = 0; commitIndex > 0 && slot < NodeId.GROUP_SIZE; slot++) {
-      deadlineNs = Math.min(deadlineNs, schedules[slot].getDeadlineNs());
+    for (int replicaIndex = 0;
+        commitIndex > 0 && replicaIndex < NodeId.GROUP_SIZE;
+        replicaIndex++) {
+      deadlineNs = Math.min(deadlineNs, schedules[replicaIndex].getDeadlineNs());
     }
     return deadlineNs;
   }

@@ -11,15 +11,15 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Compares the senders' digests with the accepted chain, and merges the marks of equal ones.
  *
- * <p>A batch is <em>endorsed</em> for a receiver if the sender in its own slot has computed it, or
- * two senders have. Two receivers never share a slot, so a batch that is endorsed for two was
- * computed by two distinct senders.
+ * <p>A batch is <em>endorsed</em> for a receiver if the sender in its own replica index has
+ * computed it, or two senders have. Two receivers never share a replica index, so a batch that is
+ * endorsed for two was computed by two distinct senders.
  */
 final class Confirmation {
   private static final long NONE = -1;
 
-  private final int ownSlot;
-  private boolean reliesOnOwnSlot;
+  private final int ownReplicaIndex;
+  private boolean reliesOnOwnSender;
   private final DigestChain chain;
   private final AtomicLong mismatches;
   private final long[] matchedMarks = new long[GROUP_SIZE];
@@ -31,27 +31,27 @@ final class Confirmation {
    * Votes ahead of the chain. The newest is overwritten by each arrival, so a receiver that stays
    * behind would never reach it; the oldest is kept until it is reached.
    */
-  private final Vote[] oldestVotes = {new Vote(), new Vote(), new Vote()};
+  private final DigestVote[] oldestVotes = {new DigestVote(), new DigestVote(), new DigestVote()};
 
-  private final Vote[] newestVotes = {new Vote(), new Vote(), new Vote()};
+  private final DigestVote[] newestVotes = {new DigestVote(), new DigestVote(), new DigestVote()};
 
-  Confirmation(int ownSlot, DigestChain chain, Metrics metrics) {
-    this.ownSlot = ownSlot;
+  Confirmation(int ownReplicaIndex, DigestChain chain, Metrics metrics) {
+    this.ownReplicaIndex = ownReplicaIndex;
     this.chain = chain;
     mismatches = metrics.register("link_digest_mismatches_total");
   }
 
-  /** Takes the marks of one group, by slot. */
-  static long getEndorsedMark(long[] marks, int ownSlot) {
-    return Math.max(marks[ownSlot], NodeId.getMajorityMark(marks[0], marks[1], marks[2]));
+  /** Takes the marks of one group, by replica index. */
+  static long getEndorsedMark(long[] marks, int ownReplicaIndex) {
+    return Math.max(marks[ownReplicaIndex], NodeId.getMajorityMark(marks[0], marks[1], marks[2]));
   }
 
   /**
    * Where all copies are immediate, waiting for two costs little and keeps a wrong one from
    * spreading.
    */
-  void setReliesOnOwnSlot(boolean relies) {
-    reliesOnOwnSlot = relies;
+  void setReliesOnOwnSender(boolean relies) {
+    reliesOnOwnSender = relies;
   }
 
   void clear() {
@@ -59,83 +59,88 @@ final class Confirmation {
     Arrays.fill(votedIndexes, 0);
     Arrays.fill(upstreamMarks, 0);
     Arrays.fill(mismatchIndexes, NONE);
-    for (int slot = 0; slot < GROUP_SIZE; slot++) {
-      oldestVotes[slot].isPending = false;
-      newestVotes[slot].isPending = false;
+    for (int replicaIndex = 0; replicaIndex < GROUP_SIZE; replicaIndex++) {
+      oldestVotes[replicaIndex].isPending = false;
+      newestVotes[replicaIndex].isPending = false;
     }
   }
 
-  void onMarks(int slot, MarksDecoder marks) {
-    Vote vote = oldestVotes[slot].isPending ? newestVotes[slot] : oldestVotes[slot];
+  void onMarks(int replicaIndex, MarksDecoder marks) {
+    DigestVote vote =
+        oldestVotes[replicaIndex].isPending ? newestVotes[replicaIndex] : oldestVotes[replicaIndex];
     vote.copyFrom(marks);
-    votedIndexes[slot] = vote.index;
-    evaluateVote(slot, vote);
+    votedIndexes[replicaIndex] = vote.index;
+    evaluateVote(replicaIndex, vote);
   }
 
   void onChainAdvanced() {
-    for (int slot = 0; slot < GROUP_SIZE; slot++) {
-      evaluateVote(slot, oldestVotes[slot]);
-      evaluateVote(slot, newestVotes[slot]);
+    for (int replicaIndex = 0; replicaIndex < GROUP_SIZE; replicaIndex++) {
+      evaluateVote(replicaIndex, oldestVotes[replicaIndex]);
+      evaluateVote(replicaIndex, newestVotes[replicaIndex]);
     }
   }
 
   /** The mismatch stands until the sender matches at {@code index} or later, after a rebuild. */
-  void recordMismatch(int slot, long index) {
-    mismatchIndexes[slot] = index;
+  void recordMismatch(int replicaIndex, long index) {
+    mismatchIndexes[replicaIndex] = index;
     mismatches.incrementAndGet();
   }
 
   /** The chain was cut after {@code index}, so its outvoted sender now is the diverged one. */
   void onChainTruncated(long index) {
-    for (int slot = 0; slot < GROUP_SIZE; slot++) {
-      mismatchIndexes[slot] = isDiverged(slot) ? NONE : index + 1;
+    for (int replicaIndex = 0; replicaIndex < GROUP_SIZE; replicaIndex++) {
+      mismatchIndexes[replicaIndex] = isDiverged(replicaIndex) ? NONE : index + 1;
     }
     lowerMarks(index);
   }
 
   /**
-   * Returns whether the copy of the sender in {@code slot} replaces a different first copy of the
-   * batch at {@code index}. Otherwise one wrong sender would delay all three receivers by a repair.
+   * Returns whether the copy of the sender at {@code replicaIndex} replaces a different first copy
+   * of the batch at {@code index}. Otherwise one wrong sender would delay all three receivers by a
+   * repair.
    */
-  boolean prefersCopyOf(int slot, long index) {
-    return reliesOnOwnSlot && slot == ownSlot && !isDiverged(slot) && index > getEndorsedIndex();
+  boolean prefersCopyOf(int replicaIndex, long index) {
+    return reliesOnOwnSender
+        && replicaIndex == ownReplicaIndex
+        && !isDiverged(replicaIndex)
+        && index > getEndorsedIndex();
   }
 
   void lowerMarks(long index) {
-    for (int slot = 0; slot < GROUP_SIZE; slot++) {
-      matchedMarks[slot] = Math.min(matchedMarks[slot], index);
-      votedIndexes[slot] = Math.min(votedIndexes[slot], index);
-      upstreamMarks[slot] = Math.min(upstreamMarks[slot], index);
+    for (int replicaIndex = 0; replicaIndex < GROUP_SIZE; replicaIndex++) {
+      matchedMarks[replicaIndex] = Math.min(matchedMarks[replicaIndex], index);
+      votedIndexes[replicaIndex] = Math.min(votedIndexes[replicaIndex], index);
+      upstreamMarks[replicaIndex] = Math.min(upstreamMarks[replicaIndex], index);
     }
   }
 
-  boolean isDiverged(int slot) {
-    return mismatchIndexes[slot] != NONE;
+  boolean isDiverged(int replicaIndex) {
+    return mismatchIndexes[replicaIndex] != NONE;
   }
 
   boolean isOutvoted() {
     int divergedCount = 0;
-    for (int slot = 0; slot < GROUP_SIZE; slot++) {
-      divergedCount += isDiverged(slot) ? 1 : 0;
+    for (int replicaIndex = 0; replicaIndex < GROUP_SIZE; replicaIndex++) {
+      divergedCount += isDiverged(replicaIndex) ? 1 : 0;
     }
     return divergedCount >= NodeId.MAJORITY;
   }
 
-  long getMatchedMark(int slot) {
-    return matchedMarks[slot];
+  long getMatchedMark(int replicaIndex) {
+    return matchedMarks[replicaIndex];
   }
 
   long getEndorsedIndex() {
     return Math.max(
-        reliesOnOwnSlot ? matchedMarks[ownSlot] : 0,
+        reliesOnOwnSender ? matchedMarks[ownReplicaIndex] : 0,
         NodeId.getMajorityMark(matchedMarks[0], matchedMarks[1], matchedMarks[2]));
   }
 
   /** Returns the index through which the chain is known to equal that of a diverged sender. */
   long getCommonIndex() {
     long index = 0;
-    for (int slot = 0; slot < GROUP_SIZE; slot++) {
-      index = Math.max(index, isDiverged(slot) ? matchedMarks[slot] : 0);
+    for (int replicaIndex = 0; replicaIndex < GROUP_SIZE; replicaIndex++) {
+      index = Math.max(index, isDiverged(replicaIndex) ? matchedMarks[replicaIndex] : 0);
     }
     return index;
   }
@@ -143,19 +148,20 @@ final class Confirmation {
   /** Like {@link #getEndorsedIndex}, but assumes that the votes ahead of the chain will match. */
   long getVotedIndex() {
     return Math.max(
-        reliesOnOwnSlot ? getVotedMark(ownSlot) : 0,
+        reliesOnOwnSender ? getVotedMark(ownReplicaIndex) : 0,
         NodeId.getMajorityMark(getVotedMark(0), getVotedMark(1), getVotedMark(2)));
   }
 
-  private long getVotedMark(int slot) {
-    return Math.max(matchedMarks[slot], isDiverged(slot) ? 0 : votedIndexes[slot]);
+  private long getVotedMark(int replicaIndex) {
+    return Math.max(
+        matchedMarks[replicaIndex], isDiverged(replicaIndex) ? 0 : votedIndexes[replicaIndex]);
   }
 
   long getUpstreamEndorsedIndex() {
-    return getEndorsedMark(upstreamMarks, ownSlot);
+    return getEndorsedMark(upstreamMarks, ownReplicaIndex);
   }
 
-  private void evaluateVote(int slot, Vote vote) {
+  private void evaluateVote(int replicaIndex, DigestVote vote) {
     if (!vote.isPending || vote.index > chain.getLastIndex()) {
       return;
     }
@@ -164,13 +170,13 @@ final class Confirmation {
       return;
     }
     if (vote.digest != chain.getDigest(vote.index)) {
-      recordMismatch(slot, vote.index);
+      recordMismatch(replicaIndex, vote.index);
       return;
     }
-    if (vote.index >= mismatchIndexes[slot]) {
-      mismatchIndexes[slot] = NONE;
+    if (vote.index >= mismatchIndexes[replicaIndex]) {
+      mismatchIndexes[replicaIndex] = NONE;
     }
-    matchedMarks[slot] = Math.max(matchedMarks[slot], vote.index);
+    matchedMarks[replicaIndex] = Math.max(matchedMarks[replicaIndex], vote.index);
     for (int i = 0; i < GROUP_SIZE; i++) {
       upstreamMarks[i] = Math.max(upstreamMarks[i], vote.upstreamMarks[i]);
     }

@@ -15,7 +15,7 @@ enum CopyMode {
   static CopyMode select(Transport transport, NodeId sender, NodeId receiver) {
     NodeId source = findSource(transport, sender.role(), receiver);
     if (sender.role() == Role.SEQUENCER) {
-      return sender.slot() == source.slot() ? IMMEDIATE : MARKS_ONLY;
+      return sender.replicaIndex() == source.replicaIndex() ? IMMEDIATE : MARKS_ONLY;
     }
     return transport.isSameHost(source, receiver) && !transport.isSameHost(sender, receiver)
         ? DEFERRED
@@ -34,16 +34,16 @@ enum CopyMode {
   }
 
   /**
-   * Returns the one sender whose copy suffices for {@code receiver}: that in its own slot. The log
-   * needs no confirmation, so a sequencer on its machine takes precedence.
+   * Returns the one sender whose copy suffices for {@code receiver}: that in its own replica index.
+   * The log needs no confirmation, so a sequencer on its machine takes precedence.
    */
   static NodeId findSource(Transport transport, Role senderRole, NodeId receiver) {
     for (int i = 0; senderRole == Role.SEQUENCER && i < NodeId.GROUP_SIZE; i++) {
-      NodeId sequencer = NodeId.of(senderRole, (receiver.slot() + i) % NodeId.GROUP_SIZE);
+      NodeId sequencer = NodeId.of(senderRole, (receiver.replicaIndex() + i) % NodeId.GROUP_SIZE);
       if (transport.isSameHost(sequencer, receiver)) {
         return sequencer;
       }
     }
-    return NodeId.of(senderRole, receiver.slot());
+    return NodeId.of(senderRole, receiver.replicaIndex());
   }
 }

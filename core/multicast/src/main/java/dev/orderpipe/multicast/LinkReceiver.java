@@ -50,7 +50,7 @@ public final class LinkReceiver implements Agent, MessageHandler {
     BatchWindow window =
         new BatchWindow(new ChunkAllocator(settings.windowBytes()), settings.maxBatches());
     DigestChain chain = new DigestChain(settings.maxBatches());
-    confirmation = new Confirmation(transport.getNode().slot(), chain, metrics);
+    confirmation = new Confirmation(transport.getNode().replicaIndex(), chain, metrics);
     sourceMonitor = new SourceMonitor(environment, transport, senderRole, rings, confirmation);
     repairRequester =
         new RepairRequester(transport, senderRole, window, rings, confirmation, metrics);
@@ -115,14 +115,17 @@ public final class LinkReceiver implements Agent, MessageHandler {
     return rings.getHighestIndex();
   }
 
-  /** Returns the index through which the sender in {@code slot} computed the accepted batches. */
-  public long getMatchedMark(int slot) {
-    return confirmation.getMatchedMark(slot);
+  /**
+   * Returns the index through which the sender at {@code replicaIndex} computed the accepted
+   * batches.
+   */
+  public long getMatchedMark(int replicaIndex) {
+    return confirmation.getMatchedMark(replicaIndex);
   }
 
   /**
-   * Returns the index through which the sender in this slot, or two senders, computed the accepted
-   * batches.
+   * Returns the index through which the sender in this replica index, or two senders, computed the
+   * accepted batches.
    */
   public long getEndorsedIndex() {
     return confirmation.getEndorsedIndex();
@@ -187,10 +190,10 @@ public final class LinkReceiver implements Agent, MessageHandler {
     }
     if (type == MessageType.BATCH && length >= BatchDecoder.BLOCK_LENGTH) {
       witness.recordBatch(buffer, offset, length);
-      merger.onBatch(node.slot(), buffer, offset, length);
+      merger.onBatch(node.replicaIndex(), buffer, offset, length);
     } else if (type == MessageType.MARKS && length >= MarksDecoder.BLOCK_LENGTH) {
-      merger.onMarks(node.slot(), buffer, offset);
-      sourceMonitor.onMarks(node.slot());
+      merger.onMarks(node.replicaIndex(), buffer, offset);
+      sourceMonitor.onMarks(node.replicaIndex());
     } else if (type == MessageType.REPAIR_END && length >= RepairEndDecoder.BLOCK_LENGTH) {
       repairEnd.wrap(
           buffer, offset, RepairEndDecoder.BLOCK_LENGTH, RepairEndDecoder.SCHEMA_VERSION);

@@ -45,7 +45,7 @@ public final class LinkSender implements Agent, MessageHandler {
   /** By receiver: the batch through which the stream is sent only in answer to a NAK. */
   private final long[] sentIndexes = new long[NodeId.GROUP_SIZE];
 
-  private final boolean[] isEjectedBySlot = new boolean[NodeId.GROUP_SIZE];
+  private final boolean[] isEjectedByReplica = new boolean[NodeId.GROUP_SIZE];
   private final Role receiverRole;
   private final LinkSettings settings;
   private final Transport transport;
@@ -135,7 +135,7 @@ public final class LinkSender implements Agent, MessageHandler {
     ring.removeAfter(index);
     highestIndex = index;
     highestDigest = digest;
-    Arrays.setAll(sentIndexes, slot -> Math.min(sentIndexes[slot], index));
+    Arrays.setAll(sentIndexes, replicaIndex -> Math.min(sentIndexes[replicaIndex], index));
     hasChanged = true;
   }
 
@@ -160,24 +160,27 @@ public final class LinkSender implements Agent, MessageHandler {
 
   /** Forwards the matched marks of the link from whose batches this stream is computed. */
   public void setUpstreamMarks(LinkReceiver input) {
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      upstreamMarks[slot] = input.getMatchedMark(slot);
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      upstreamMarks[replicaIndex] = input.getMatchedMark(replicaIndex);
     }
   }
 
   /**
-   * Sends every batch to the receiver in {@code slot} at once, until the monotonic time {@code
-   * endNs}.
+   * Sends every batch to the receiver at {@code replicaIndex} at once, until the monotonic time
+   * {@code endNs}.
    */
-  public void subscribeReceiver(int slot, long endNs) {
-    schedules[slot].subscribeUntil(endNs);
+  public void subscribeReceiver(int replicaIndex, long endNs) {
+    schedules[replicaIndex].subscribeUntil(endNs);
   }
 
-  /** Selects the {@link CopyMode} and retransmission budget of the receiver in {@code slot}. */
-  public void setEjected(int slot, boolean isEjected) {
-    isEjectedBySlot[slot] = isEjected;
+  /**
+   * Selects the {@link CopyMode} and retransmission budget of the receiver at {@code replicaIndex}.
+   */
+  public void setEjected(int replicaIndex, boolean isEjected) {
+    isEjectedByReplica[replicaIndex] = isEjected;
     retransmitter.setBudget(
-        slot, isEjected ? settings.ejectedRepairBytesPerSecond() : settings.repairBytesPerSecond());
+        replicaIndex,
+        isEjected ? settings.ejectedRepairBytesPerSecond() : settings.repairBytesPerSecond());
   }
 
   /** An idle ring keeps only the batches after {@code index}, which is where a recovery starts. */
@@ -197,11 +200,11 @@ public final class LinkSender implements Agent, MessageHandler {
       return;
     }
     if (type == MessageType.MARKS_REQUEST) {
-      schedules[node.slot()].requestSend();
+      schedules[node.replicaIndex()].requestSend();
     } else if (type == MessageType.SUBSCRIBE && length >= SubscribeDecoder.BLOCK_LENGTH) {
       subscribe.wrap(
           buffer, offset, SubscribeDecoder.BLOCK_LENGTH, SubscribeDecoder.SCHEMA_VERSION);
-      subscribeReceiver(node.slot(), clock.getMonotonicNs() + subscribe.durationNs());
+      subscribeReceiver(node.replicaIndex(), clock.getMonotonicNs() + subscribe.durationNs());
     } else if (type == MessageType.NAK && length >= NakDecoder.BLOCK_LENGTH) {
       nak.wrap(buffer, offset, NakDecoder.BLOCK_LENGTH, NakDecoder.SCHEMA_VERSION);
       if (nak.epoch() == epoch) {
@@ -214,7 +217,7 @@ public final class LinkSender implements Agent, MessageHandler {
   public int doWork(long nowNs) {
     NodeId self = transport.getNode();
     long upstreamIndex =
-        Math.min(highestIndex, Confirmation.getEndorsedMark(upstreamMarks, self.slot()));
+        Math.min(highestIndex, Confirmation.getEndorsedMark(upstreamMarks, self.replicaIndex()));
     if (hasChanged || upstreamIndex > announcedUpstreamIndex) {
       announcedUpstreamIndex = upstreamIndex;
       scheduleCopies(nowNs);
@@ -229,10 +232,12 @@ public final class LinkSender implements Agent, MessageHandler {
       sendGroupCopy(nowNs);
     }
     for (int i = 0; i < NodeId.GROUP_SIZE; i++) {
-      int slot = (self.slot() + i) % NodeId.GROUP_SIZE;
-      if (nowNs >= schedules[slot].getDeadlineNs()) {
-        sendCopy(transport.getOutbox(NodeId.of(receiverRole, slot)), getFirstIndex(slot, nowNs));
-        recordSend(slot, nowNs);
+      int replicaIndex = (self.replicaIndex() + i) % NodeId.GROUP_SIZE;
+      if (nowNs >= schedules[replicaIndex].getDeadlineNs()) {
+        sendCopy(
+            transport.getOutbox(NodeId.of(receiverRole, replicaIndex)),
+            getFirstIndex(replicaIndex, nowNs));
+        recordSend(replicaIndex, nowNs);
       }
     }
     preallocator.replenishChunks();
@@ -243,8 +248,8 @@ public final class LinkSender implements Agent, MessageHandler {
   @Override
   public long getNextDeadlineNs() {
     long deadlineNs = Long.MAX_VALUE;
-    for (int slot = 0; isStarted && slot < NodeId.GROUP_SIZE; slot++) {
-      deadlineNs = Math.min(deadlineNs, schedules[slot].getDeadlineNs());
+    for (int replicaIndex = 0; isStarted && replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      deadlineNs = Math.min(deadlineNs, schedules[replicaIndex].getDeadlineNs());
     }
     return deadlineNs;
   }
@@ -252,8 +257,8 @@ public final class LinkSender implements Agent, MessageHandler {
   private void scheduleCopies(long nowNs) {
     hasChanged = false;
     lastChangeNs = nowNs;
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      schedules[slot].recordChange(getMaxDeferralNs(getMode(slot, nowNs)), nowNs);
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      schedules[replicaIndex].recordChange(getMaxDeferralNs(getMode(replicaIndex, nowNs)), nowNs);
     }
   }
 
@@ -267,16 +272,18 @@ public final class LinkSender implements Agent, MessageHandler {
     };
   }
 
-  private CopyMode getMode(int slot, long nowNs) {
-    return CopyMode.select(transport, transport.getNode(), NodeId.of(receiverRole, slot))
-        .adjust(schedules[slot].isSubscribed(nowNs), isEjectedBySlot[slot]);
+  private CopyMode getMode(int replicaIndex, long nowNs) {
+    return CopyMode.select(transport, transport.getNode(), NodeId.of(receiverRole, replicaIndex))
+        .adjust(schedules[replicaIndex].isSubscribed(nowNs), isEjectedByReplica[replicaIndex]);
   }
 
-  /** Returns the first batch of the next packet for {@code slot}, which may not exist yet. */
-  private long getFirstIndex(int slot, long nowNs) {
-    return getMode(slot, nowNs) == CopyMode.MARKS_ONLY
+  /**
+   * Returns the first batch of the next packet for {@code replicaIndex}, which may not exist yet.
+   */
+  private long getFirstIndex(int replicaIndex, long nowNs) {
+    return getMode(replicaIndex, nowNs) == CopyMode.MARKS_ONLY
         ? highestIndex + 1
-        : Math.max(sentIndexes[slot] + 1, ring.getFirstIndex());
+        : Math.max(sentIndexes[replicaIndex] + 1, ring.getFirstIndex());
   }
 
   private void sendCopy(Outbox outbox, long firstIndex) {
@@ -289,9 +296,9 @@ public final class LinkSender implements Agent, MessageHandler {
   }
 
   private boolean isSameCopyDueForAll(long nowNs) {
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      if (nowNs < schedules[slot].getDeadlineNs()
-          || (slot > 0 && getFirstIndex(slot, nowNs) != getFirstIndex(0, nowNs))) {
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      if (nowNs < schedules[replicaIndex].getDeadlineNs()
+          || (replicaIndex > 0 && getFirstIndex(replicaIndex, nowNs) != getFirstIndex(0, nowNs))) {
         return false;
       }
     }
@@ -301,14 +308,14 @@ public final class LinkSender implements Agent, MessageHandler {
   /** Builds and signs each packet once. */
   private void sendGroupCopy(long nowNs) {
     sendCopy(transport.getGroupOutbox(receiverRole), getFirstIndex(0, nowNs));
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      recordSend(slot, nowNs);
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      recordSend(replicaIndex, nowNs);
     }
   }
 
-  private void recordSend(int slot, long nowNs) {
-    sentIndexes[slot] = highestIndex;
-    schedules[slot].recordSend(nowNs);
+  private void recordSend(int replicaIndex, long nowNs) {
+    sentIndexes[replicaIndex] = highestIndex;
+    schedules[replicaIndex].recordSend(nowNs);
   }
 
   private void appendMarks(Outbox outbox) {

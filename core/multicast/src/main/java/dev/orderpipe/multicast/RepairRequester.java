@@ -36,7 +36,7 @@ final class RepairRequester {
   private final Confirmation confirmation;
   private final AtomicLong sentNaks;
   private long deadlineNs = NO_DEADLINE;
-  private int lastSlot;
+  private int lastReplicaIndex;
 
   /** The first index of the last NAK, and the number of consecutive NAKs that began there. */
   private long requestedIndex;
@@ -76,7 +76,7 @@ final class RepairRequester {
             + Math.clamp(
                 2 * responseTimer.getEstimateNs(), MIN_TIMEOUT_NS << doublings, MAX_TIMEOUT_NS);
     responseTimer.onNakSent(missingIndex, nowNs);
-    lastSlot = selectSlot();
+    lastReplicaIndex = selectReplicaIndex();
     sendNak();
     return 1;
   }
@@ -112,33 +112,33 @@ final class RepairRequester {
   }
 
   /** Rotates among the senders that are most likely to answer. */
-  private int selectSlot() {
-    int bestSlot = (lastSlot + 1) % GROUP_SIZE;
+  private int selectReplicaIndex() {
+    int bestReplicaIndex = (lastReplicaIndex + 1) % GROUP_SIZE;
     for (int i = 2; i <= GROUP_SIZE; i++) {
-      int slot = (lastSlot + i) % GROUP_SIZE;
-      if (rankSlot(slot) > rankSlot(bestSlot)) {
-        bestSlot = slot;
+      int replicaIndex = (lastReplicaIndex + i) % GROUP_SIZE;
+      if (rankReplica(replicaIndex) > rankReplica(bestReplicaIndex)) {
+        bestReplicaIndex = replicaIndex;
       }
     }
-    return bestSlot;
+    return bestReplicaIndex;
   }
 
-  private int rankSlot(int slot) {
-    if (!rings.contains(slot, requestedIndex) || confirmation.isDiverged(slot)) {
+  private int rankReplica(int replicaIndex) {
+    if (!rings.contains(replicaIndex, requestedIndex) || confirmation.isDiverged(replicaIndex)) {
       return 0;
     }
-    return rings.isSilent(slot) ? 1 : 2;
+    return rings.isSilent(replicaIndex) ? 1 : 2;
   }
 
   private void sendNak() {
-    Outbox outbox = transport.getOutbox(NodeId.of(senderRole, lastSlot));
+    Outbox outbox = transport.getOutbox(NodeId.of(senderRole, lastReplicaIndex));
     nak.wrap(outbox.getBuffer(), outbox.claim(MessageType.NAK, NakEncoder.BLOCK_LENGTH))
         .epoch(rings.getEpoch())
         .firstIndex(requestedIndex);
     for (int word = 0; word < NakEncoder.missingLength(); word++) {
       nak.missing(word, findMissingBatches(requestedIndex + (long) word * Long.SIZE));
     }
-    rings.onNakSent(lastSlot);
+    rings.onNakSent(lastReplicaIndex);
     sentNaks.incrementAndGet();
   }
 

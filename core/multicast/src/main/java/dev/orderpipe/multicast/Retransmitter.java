@@ -32,8 +32,8 @@ final class Retransmitter {
     throttledNaks = environment.getMetrics().register("link_throttled_naks_total");
   }
 
-  void setBudget(int slot, long bytesPerSecond) {
-    budgets[slot].setBytesPerSecond(bytesPerSecond);
+  void setBudget(int replicaIndex, long bytesPerSecond) {
+    budgets[replicaIndex].setBytesPerSecond(bytesPerSecond);
   }
 
   void raiseMinBudget(long bytesPerSecond) {
@@ -42,7 +42,7 @@ final class Retransmitter {
 
   void answerNak(NodeId receiver, NakDecoder nak) {
     Outbox outbox = transport.getOutbox(receiver);
-    RepairBudget budget = budgets[receiver.slot()];
+    RepairBudget budget = budgets[receiver.replicaIndex()];
     budget.refill(minBytesPerSecond, clock.getMonotonicNs());
     int batchCount = appendBatches(nak, budget, outbox);
     if (batchCount > 0) {

@@ -24,34 +24,35 @@ final class SenderRings {
     Arrays.fill(highestIndexes, 0);
   }
 
-  void onMarks(int slot, long oldestIndex, long highestIndex) {
-    oldestIndexes[slot] = oldestIndex;
-    highestIndexes[slot] = highestIndex;
-    silent[slot] = false;
+  void onMarks(int replicaIndex, long oldestIndex, long highestIndex) {
+    oldestIndexes[replicaIndex] = oldestIndex;
+    highestIndexes[replicaIndex] = highestIndex;
+    silent[replicaIndex] = false;
   }
 
-  void onBatch(int slot, long index) {
-    onMarks(slot, oldestIndexes[slot], Math.max(highestIndexes[slot], index));
+  void onBatch(int replicaIndex, long index) {
+    onMarks(
+        replicaIndex, oldestIndexes[replicaIndex], Math.max(highestIndexes[replicaIndex], index));
   }
 
-  void onNakSent(int slot) {
-    silent[slot] = true;
+  void onNakSent(int replicaIndex) {
+    silent[replicaIndex] = true;
   }
 
-  boolean isSilent(int slot) {
-    return silent[slot];
+  boolean isSilent(int replicaIndex) {
+    return silent[replicaIndex];
   }
 
-  boolean contains(int slot, long index) {
-    return index >= oldestIndexes[slot] && index <= highestIndexes[slot];
+  boolean contains(int replicaIndex, long index) {
+    return index >= oldestIndexes[replicaIndex] && index <= highestIndexes[replicaIndex];
   }
 
   boolean containsInAnySlot(long index) {
     return contains(0, index) || contains(1, index) || contains(2, index);
   }
 
-  long getHighestIndex(int slot) {
-    return highestIndexes[slot];
+  long getHighestIndex(int replicaIndex) {
+    return highestIndexes[replicaIndex];
   }
 
   long getHighestIndex() {

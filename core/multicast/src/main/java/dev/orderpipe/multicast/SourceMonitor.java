@@ -60,7 +60,7 @@ final class SourceMonitor {
   private long saturationEndNs;
 
   /** The sender that replaces the source, and the index that it must reach to stay selected. */
-  private int substituteSlot;
+  private int substituteReplicaIndex;
 
   private long substituteIndex = Long.MAX_VALUE;
 
@@ -91,15 +91,15 @@ final class SourceMonitor {
     }
   }
 
-  /** Is called after the rings have taken the marks of the sender in {@code slot}. */
-  void onMarks(int slot) {
+  /** Is called after the rings have taken the marks of the sender at {@code replicaIndex}. */
+  void onMarks(int replicaIndex) {
     long nowNs = clock.getMonotonicNs();
     NodeId source = CopyMode.findSource(transport, senderRole, transport.getNode());
-    confirmation.setReliesOnOwnSlot(
+    confirmation.setReliesOnOwnSender(
         CopyMode.select(transport, source.getPeer(0), transport.getNode()) == CopyMode.DEFERRED);
-    recordSourceIndex(rings.getHighestIndex(source.slot()), nowNs);
-    if (rings.getHighestIndex(source.slot()) >= sampleIndex
-        && !confirmation.isDiverged(source.slot())) {
+    recordSourceIndex(rings.getHighestIndex(source.replicaIndex()), nowNs);
+    if (rings.getHighestIndex(source.replicaIndex()) >= sampleIndex
+        && !confirmation.isDiverged(source.replicaIndex())) {
       sampleIndex = rings.getHighestIndex();
       sampleNs = nowNs;
     }
@@ -107,7 +107,7 @@ final class SourceMonitor {
     if (lagNs < MIN_LAG_NS
         || nowNs < getSourceDeadlineNs(sampleIndex)
         || nowNs < renewalNs
-        || slot == source.slot()) {
+        || replicaIndex == source.replicaIndex()) {
       return;
     }
     int durationNs =
@@ -115,11 +115,11 @@ final class SourceMonitor {
 
     if (isEjected) {
       renewalNs = nowNs + EJECTED_RENEWAL_NS;
-      sendSubscribe(selectSubstitute(slot), MAX_SUBSCRIPTION_NS);
+      sendSubscribe(selectSubstitute(replicaIndex), MAX_SUBSCRIPTION_NS);
     } else if (senderRole == Role.SEQUENCER) {
       // A substitute that fails too is replaced at the next renewal.
       renewalNs = nowNs + MIN_SUBSCRIPTION_NS / 2;
-      sendSubscribe(selectSubstitute(slot), durationNs);
+      sendSubscribe(selectSubstitute(replicaIndex), durationNs);
     } else {
       renewalNs = nowNs + durationNs / 2;
       sendSubscribe(source.getPeer(0), durationNs);
@@ -132,8 +132,8 @@ final class SourceMonitor {
     NodeId source = CopyMode.findSource(transport, senderRole, transport.getNode());
     boolean isExpected =
         transport.isSameHost(source, transport.getNode())
-            && index > rings.getHighestIndex(source.slot())
-            && !confirmation.isDiverged(source.slot());
+            && index > rings.getHighestIndex(source.replicaIndex())
+            && !confirmation.isDiverged(source.replicaIndex());
     long timeoutNs = advanceNs < saturationEndNs ? MAX_STALL_NS : MAX_SILENT_GAPS * averageGapNs;
     return isExpected ? Math.min(advanceNs + timeoutNs, sampleNs + MAX_LOCAL_LAG_NS) : 0;
   }
@@ -150,12 +150,12 @@ final class SourceMonitor {
     sourceIndex = index;
   }
 
-  private NodeId selectSubstitute(int announcingSlot) {
-    if (rings.getHighestIndex(substituteSlot) < substituteIndex) {
-      substituteSlot = announcingSlot;
+  private NodeId selectSubstitute(int announcingReplicaIndex) {
+    if (rings.getHighestIndex(substituteReplicaIndex) < substituteIndex) {
+      substituteReplicaIndex = announcingReplicaIndex;
     }
     substituteIndex = rings.getHighestIndex();
-    return NodeId.of(senderRole, substituteSlot);
+    return NodeId.of(senderRole, substituteReplicaIndex);
   }
 
   private void sendSubscribe(NodeId sender, int durationNs) {

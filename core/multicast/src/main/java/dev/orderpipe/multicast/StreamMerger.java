@@ -100,14 +100,14 @@ final class StreamMerger {
     return chain.getLastIndex() + 1;
   }
 
-  void onBatch(int slot, Buffer buffer, int offset, int length) {
+  void onBatch(int replicaIndex, Buffer buffer, int offset, int length) {
     batch.wrap(buffer, offset, length);
     long index = batch.getIndex();
     if (!acceptEpoch(batch.getEpoch())) {
       return;
     }
-    rings.onBatch(slot, index);
-    if (confirmation.prefersCopyOf(slot, index) && contradictsUnconsumedBatch()) {
+    rings.onBatch(replicaIndex, index);
+    if (confirmation.prefersCopyOf(replicaIndex, index) && contradictsUnconsumedBatch()) {
       window.removeAfter(index - 1);
       chain.truncateAfter(index - 1);
       confirmation.lowerMarks(index - 1);
@@ -118,18 +118,18 @@ final class StreamMerger {
     if (!isPositioned) {
       window.putEvictingOldest(index, buffer, offset, length);
     } else if (index == getMissingIndex()) {
-      onMissingBatch(slot, index, buffer, offset, length);
-    } else if (!confirmation.isDiverged(slot)) {
+      onMissingBatch(replicaIndex, index, buffer, offset, length);
+    } else if (!confirmation.isDiverged(replicaIndex)) {
       window.putEvictingNewest(index, buffer, offset, length);
     }
   }
 
-  void onMarks(int slot, Buffer buffer, int offset) {
+  void onMarks(int replicaIndex, Buffer buffer, int offset) {
     marks.wrap(buffer, offset, MarksDecoder.BLOCK_LENGTH, MarksDecoder.SCHEMA_VERSION);
     if (acceptEpoch(marks.epoch())) {
-      rings.onMarks(slot, marks.oldestIndex(), marks.highestIndex());
+      rings.onMarks(replicaIndex, marks.oldestIndex(), marks.highestIndex());
       if (isPositioned) {
-        confirmation.onMarks(slot, marks);
+        confirmation.onMarks(replicaIndex, marks);
       }
     }
   }
@@ -159,7 +159,7 @@ final class StreamMerger {
     return index < window.getFirstIndex() || window.contains(index);
   }
 
-  private void onMissingBatch(int slot, long index, Buffer buffer, int offset, int length) {
+  private void onMissingBatch(int replicaIndex, long index, Buffer buffer, int offset, int length) {
     if (!window.putEvictingNewest(index, buffer, offset, length)) {
       repairResumeIndex = (getConsumedIndex() + index) / 2;
       windowOverflows.incrementAndGet();
@@ -167,7 +167,7 @@ final class StreamMerger {
     }
     extendChain();
     if (getMissingIndex() == index) {
-      confirmation.recordMismatch(slot, index - 1);
+      confirmation.recordMismatch(replicaIndex, index - 1);
     }
   }
 

@@ -20,8 +20,8 @@ class DeferredCopyTest {
 
   private static final Duration DEFERRAL = Duration.ofMillis(2);
 
-  private final TestPipeline pipeline =
-      new TestPipeline(1, LinkSettings.DEFAULTS, SimulatedPartition.THREE_MACHINES);
+  private final TestLinks pipeline =
+      new TestLinks(1, LinkSettings.DEFAULTS, SimulatedPartition.THREE_MACHINES);
   private final TestNode order = pipeline.order.getFirst();
 
   @BeforeEach

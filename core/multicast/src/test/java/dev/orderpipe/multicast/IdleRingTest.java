@@ -14,7 +14,7 @@ class IdleRingTest {
   @CsvSource({"20, 0, false", "40, 89, true", "40, 90, false"})
   void idleRingKeepsOnlyBatchesAfterStableCheckpoint(
       int idleSeconds, int restartIndex, boolean fallsOffRing) {
-    TestPipeline pipeline = new TestPipeline(1, LinkSettings.DEFAULTS);
+    TestLinks pipeline = new TestLinks(1, LinkSettings.DEFAULTS);
     pipeline.publishBatches(100);
     pipeline.order.forEach(node -> node.sender.setStableCheckpointIndex(STABLE_CHECKPOINT_INDEX));
     pipeline.simulation.runFor(Duration.ofSeconds(idleSeconds));

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class LinkConfirmationTest {
   private static final int WRONG_VARIANT = 1;
 
-  private final TestPipeline pipeline = new TestPipeline(1, LinkSettings.DEFAULTS);
+  private final TestLinks pipeline = new TestLinks(1, LinkSettings.DEFAULTS);
   private final TestNode diverged = pipeline.order.getFirst();
   private final List<TestNode> correct = pipeline.order.subList(1, 3);
 

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class LinkHeartbeatTest {
   private static final Duration BATCH_INTERVAL = Duration.ofMillis(20);
 
-  private final TestPipeline pipeline = new TestPipeline(1, LinkSettings.DEFAULTS);
+  private final TestLinks pipeline = new TestLinks(1, LinkSettings.DEFAULTS);
 
   @Test
   void steadyStreamHasNoHeartbeatUntilItsNextBatchIsOverdue() {

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LinkRepairTest {
-  private TestPipeline pipeline = new TestPipeline(1, LinkSettings.DEFAULTS);
+  private TestLinks pipeline = new TestLinks(1, LinkSettings.DEFAULTS);
 
   @Test
   void needsNoRepairWhenOneReplicaPerGroupCrashes() {
@@ -35,8 +35,7 @@ class LinkRepairTest {
   @Property(tries = 30, seed = "1")
   void deliversInOrderUnderLossDuplicationAndReordering(@ForAll long seed) {
     long windowBytes = 1L << new SplittableRandom(seed).nextInt(10, 22);
-    pipeline =
-        new TestPipeline(seed, LinkSettings.DEFAULTS.withCapacity(1 << 20, windowBytes, 512));
+    pipeline = new TestLinks(seed, LinkSettings.DEFAULTS.withCapacity(1 << 20, windowBytes, 512));
     pipeline.network.setConditions(
         NetworkConditions.RELIABLE
             .withLoss(0.2)
@@ -67,7 +66,7 @@ class LinkRepairTest {
 
   @Test
   void boundsWindowOfStalledConsumerAndCatchesUpLater() {
-    pipeline = new TestPipeline(1, LinkSettings.DEFAULTS.withCapacity(4 << 20, 32 << 10, 4096));
+    pipeline = new TestLinks(1, LinkSettings.DEFAULTS.withCapacity(4 << 20, 32 << 10, 4096));
     TestNode stalled = pipeline.risk.getFirst();
     stalled.setConsuming(false);
     pipeline.publishBatches(1000);
@@ -80,7 +79,7 @@ class LinkRepairTest {
 
   @Test
   void limitsRepeatedRequestsForEverythingToReceiversBudget() {
-    pipeline = new TestPipeline(1, new LinkSettings(4 << 20, 4 << 20, 4096, 48 << 20, 1 << 20));
+    pipeline = new TestLinks(1, new LinkSettings(4 << 20, 4 << 20, 4096, 48 << 20, 1 << 20));
     pipeline.publishBatches(300);
     TestNode sender = pipeline.order.getFirst();
     sender.sender.setEjected(0, true);
@@ -95,7 +94,7 @@ class LinkRepairTest {
 
   @Test
   void repairOutrunsAStreamThatExceedsTheConfiguredBudget() {
-    pipeline = new TestPipeline(1, new LinkSettings(8 << 20, 8 << 20, 8192, 1 << 10, 1 << 10));
+    pipeline = new TestLinks(1, new LinkSettings(8 << 20, 8 << 20, 8192, 1 << 10, 1 << 10));
     pipeline.order.forEach(node -> node.sender.growRing(64 << 20));
     pipeline.network.isolate("risk-1");
     pipeline.publishBatches(2000);
@@ -133,7 +132,7 @@ class LinkRepairTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void reportsFallingOffRing(boolean oneSenderIsDead) {
-    pipeline = new TestPipeline(1, LinkSettings.DEFAULTS.withCapacity(1 << 20, 1 << 20, 64));
+    pipeline = new TestLinks(1, LinkSettings.DEFAULTS.withCapacity(1 << 20, 1 << 20, 64));
     pipeline.publishBatches(10);
     pipeline.network.isolate("risk-1");
     if (oneSenderIsDead) {
@@ -162,7 +161,7 @@ class LinkRepairTest {
 
   @Test
   void resumesFromBatchesBufferedWithoutPosition() {
-    pipeline = new TestPipeline(1, LinkSettings.DEFAULTS.withCapacity(1 << 20, 1 << 20, 64));
+    pipeline = new TestLinks(1, LinkSettings.DEFAULTS.withCapacity(1 << 20, 1 << 20, 64));
     TestNode rejoining = pipeline.reply.getFirst();
     rejoining.receiver.clearPosition();
     pipeline.publishBatches(200);

@@ -16,8 +16,8 @@ class RingGrowthTest {
   })
   void growsOnlyOnRequestAndUpToItsMaximum(
       long maxRingBytes, long requestedBytes, boolean fallsOffRing) {
-    TestPipeline pipeline =
-        new TestPipeline(
+    TestLinks pipeline =
+        new TestLinks(
             1,
             LinkSettings.DEFAULTS
                 .withCapacity(32_768, 32 << 20, 65_536)

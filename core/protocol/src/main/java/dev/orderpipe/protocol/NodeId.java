@@ -4,8 +4,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
-/** One of a partition's 12 fixed slots. {@code slot} counts from 0, and names from 1. */
-public record NodeId(Role role, int slot) {
+/**
+ * One of a partition's 12 fixed slots. {@code replicaIndex} is 0 to 2 within the group of {@code
+ * role}; names count from 1.
+ */
+public record NodeId(Role role, int replicaIndex) {
   public static final int GROUP_SIZE = 3;
   public static final int MAJORITY = 2;
   public static final int COUNT = 4 * GROUP_SIZE;
@@ -17,12 +20,12 @@ public record NodeId(Role role, int slot) {
           .toList();
 
   public NodeId {
-    Objects.checkIndex(slot, GROUP_SIZE);
+    Objects.checkIndex(replicaIndex, GROUP_SIZE);
   }
 
   /** Returns the shared instance, without allocating. */
-  public static NodeId of(Role role, int slot) {
-    return ALL.get(role.index() * GROUP_SIZE + Objects.checkIndex(slot, GROUP_SIZE));
+  public static NodeId of(Role role, int replicaIndex) {
+    return ALL.get(role.index() * GROUP_SIZE + Objects.checkIndex(replicaIndex, GROUP_SIZE));
   }
 
   public static List<NodeId> getGroup(Role role) {
@@ -36,15 +39,16 @@ public record NodeId(Role role, int slot) {
 
   /** Returns another member of this node's group; {@code peerNumber} is 0 or 1. */
   public NodeId getPeer(int peerNumber) {
-    return of(role, (slot + 1 + Objects.checkIndex(peerNumber, GROUP_SIZE - 1)) % GROUP_SIZE);
+    return of(
+        role, (replicaIndex + 1 + Objects.checkIndex(peerNumber, GROUP_SIZE - 1)) % GROUP_SIZE);
   }
 
   public int index() {
-    return role.index() * GROUP_SIZE + slot;
+    return role.index() * GROUP_SIZE + replicaIndex;
   }
 
   @Override
   public String toString() {
-    return role + "-" + (slot + 1);
+    return role + "-" + (replicaIndex + 1);
   }
 }

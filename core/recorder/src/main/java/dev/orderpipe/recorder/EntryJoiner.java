@@ -28,7 +28,7 @@ final class EntryJoiner {
   private final LogCursor log;
   private final DecisionCollector decisions;
   private final TradingDayIndex days;
-  private final EntryRing ring;
+  private final AuditEntryRing ring;
 
   /** The last time at which an entry was joined, or no decided entry was waiting. */
   private long progressNs;
@@ -36,7 +36,8 @@ final class EntryJoiner {
   private long decisionBytes;
   private long lastJoinedIndex;
 
-  EntryJoiner(LogCursor log, DecisionCollector decisions, TradingDayIndex days, EntryRing ring) {
+  EntryJoiner(
+      LogCursor log, DecisionCollector decisions, TradingDayIndex days, AuditEntryRing ring) {
     this.log = log;
     this.decisions = decisions;
     this.days = days;

@@ -15,9 +15,9 @@ import dev.orderpipe.io.Network;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.transport.SlotChannel;
-import dev.orderpipe.recorder.store.RecordFile;
-import dev.orderpipe.recorder.store.RecordFileReader;
-import dev.orderpipe.recorder.store.RecordStore;
+import dev.orderpipe.recorder.store.AuditFile;
+import dev.orderpipe.recorder.store.AuditFileReader;
+import dev.orderpipe.recorder.store.AuditStore;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Map;
@@ -44,7 +44,7 @@ final class FeedServer implements Network.BulkHandler {
   private static final int RANGE_RESPONSE_BYTES = 3 << 19;
 
   /**
-   * Limits a subscriber's reads of the files to 100 MB/s while requests arrive, but no refill's.
+   * Limits a subscriber's reads of the files to 100 MB/s while requests arrive, but no backfill's.
    */
   private static final long PAUSE_NS_PER_BYTE = 10;
 
@@ -89,7 +89,7 @@ final class FeedServer implements Network.BulkHandler {
   private final TicketTable tickets;
   private final Environment environment;
   private final SlotChannel slots;
-  private final EntryRing ring;
+  private final AuditEntryRing ring;
   private final FeedProgress progress;
   private final StreamSender streams;
   private final GatewayStreams liveGateways;
@@ -104,9 +104,10 @@ final class FeedServer implements Network.BulkHandler {
 
   private final Function<Thread, Scratch> scratchFactory;
 
-  private volatile @Nullable RecordStore store;
+  private volatile @Nullable AuditStore store;
 
-  FeedServer(RecorderContext context, EntryRing ring, FeedProgress progress, StreamSender streams) {
+  FeedServer(
+      RecorderContext context, AuditEntryRing ring, FeedProgress progress, StreamSender streams) {
     this.progress = progress;
     this.ring = ring;
     this.streams = streams;
@@ -137,7 +138,7 @@ final class FeedServer implements Network.BulkHandler {
     return scratchByThread.computeIfAbsent(Thread.currentThread(), scratchFactory);
   }
 
-  void setStore(RecordStore store) {
+  void setStore(AuditStore store) {
     this.store = store;
   }
 
@@ -163,7 +164,7 @@ final class FeedServer implements Network.BulkHandler {
       return;
     }
     tickets.redeemTicket(request.ticket());
-    RecordStore files = store;
+    AuditStore files = store;
     if (files == null) {
       throw new IOException("this sequencer has not opened its audit record yet");
     }
@@ -224,7 +225,7 @@ final class FeedServer implements Network.BulkHandler {
 
   /** A gateway gets only what its filter selects, and nothing of it runs on the polling thread. */
   private void answerGateway(
-      RecordStore files, FetchRequestDecoder request, FilterScan scan, BulkMessage response)
+      AuditStore files, FetchRequestDecoder request, FilterScan scan, BulkMessage response)
       throws IOException {
     long arrivalNs = environment.getClock().getMonotonicNs();
     int maxWaitMs = Math.min(request.maxWaitMs(), MAX_WAIT_MS);
@@ -268,7 +269,7 @@ final class FeedServer implements Network.BulkHandler {
     BulkMessage entries = scratch.scannedEntries;
     entries.clear();
     long number = ring.findEntry(sequence);
-    return number == EntryRing.NOT_FOUND
+    return number == AuditEntryRing.NOT_FOUND
             || ring.getFirstSequence(number) > sequence
             || ring.copyEntries(number, lastSequence, GatewayStreams.SCAN_BYTES, entries) == 0
         ? null
@@ -289,7 +290,7 @@ final class FeedServer implements Network.BulkHandler {
   }
 
   private boolean tryScanEntries(
-      RecordStore files, FilterScan scan, SubscriberTable.Subscriber gateway) throws IOException {
+      AuditStore files, FilterScan scan, SubscriberTable.Subscriber gateway) throws IOException {
     BulkMessage entries = getScratch().scannedEntries;
     entries.clear();
     if (!copyEntries(
@@ -305,7 +306,7 @@ final class FeedServer implements Network.BulkHandler {
 
   /** Returns false if the record lacks the first sequence number of {@code extent}. */
   private boolean copyEntries(
-      RecordStore files, Extent extent, SubscriberTable.Subscriber subscriber, BulkMessage target)
+      AuditStore files, Extent extent, SubscriberTable.Subscriber subscriber, BulkMessage target)
       throws IOException {
     return getScratch()
                 .encoder
@@ -336,7 +337,7 @@ final class FeedServer implements Network.BulkHandler {
   }
 
   private void encodeResponse(
-      RecordStore files,
+      AuditStore files,
       long sequence,
       BodyWriter body,
       boolean namesNextGap,
@@ -367,30 +368,30 @@ final class FeedServer implements Network.BulkHandler {
     encoder.finishAnswer(response, status, nextSequence, lastSequence);
   }
 
-  private static long findNextGap(RecordStore files, long sequence) {
+  private static long findNextGap(AuditStore files, long sequence) {
     return files.listGaps().stream()
-        .mapToLong(RecordStore.Gap::firstSequence)
+        .mapToLong(AuditStore.Gap::firstSequence)
         .filter(first -> first > sequence)
         .min()
         .orElse(0);
   }
 
-  private long getLastSequence(RecordStore files) {
+  private long getLastSequence(AuditStore files) {
     return Math.max(ring.getLastSequence(), files.getLastSequence());
   }
 
-  private long findNextSequence(RecordStore files, long sequence) {
+  private long findNextSequence(AuditStore files, long sequence) {
     long number = ring.findEntry(sequence);
     long ringSequence =
-        number == EntryRing.NOT_FOUND ? Long.MAX_VALUE : ring.getFirstSequence(number);
+        number == AuditEntryRing.NOT_FOUND ? Long.MAX_VALUE : ring.getFirstSequence(number);
     return Math.min(ringSequence, files.getNextFileSequence(sequence));
   }
 
   private boolean copyFromFile(
-      RecordStore files, Extent extent, SubscriberTable.Subscriber subscriber, BulkMessage response)
+      AuditStore files, Extent extent, SubscriberTable.Subscriber subscriber, BulkMessage response)
       throws IOException {
     long sequence = extent.firstSequence();
-    RecordFile file = files.findFile(sequence);
+    AuditFile file = files.findFile(sequence);
     if (file == null) {
       return false;
     }
@@ -399,8 +400,8 @@ final class FeedServer implements Network.BulkHandler {
         previous.fileName().equals(file.name()) && previous.sequence() == sequence;
     subscriber.readPosition =
         new SubscriberTable.ReadPosition(file.name(), file.firstSequence(), 0);
-    try (RecordFileReader reader =
-        new RecordFileReader(files.getDisk(), file.name(), getScratch().readWindow)) {
+    try (AuditFileReader reader =
+        new AuditFileReader(files.getDisk(), file.name(), getScratch().readWindow)) {
       reader.seek(
           sequence, continuesRead ? previous.position() : files.findSeekPosition(file, sequence));
       long nextSequence;

@@ -8,9 +8,9 @@ import dev.orderpipe.feed.message.RecordBlockHeaderDecoder;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.transport.SlotChannel;
-import dev.orderpipe.recorder.store.RecordAppender;
-import dev.orderpipe.recorder.store.RecordLimits;
-import dev.orderpipe.recorder.store.RecordStore;
+import dev.orderpipe.recorder.store.AuditAppender;
+import dev.orderpipe.recorder.store.AuditLimits;
+import dev.orderpipe.recorder.store.AuditStore;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -28,17 +28,17 @@ public final class GapFiller {
 
   private final BulkMessage entries = new BulkMessage();
   private final List<NodeId> donors;
-  private final RecordStore store;
-  private final RecordAppender appender;
+  private final AuditStore store;
+  private final AuditAppender appender;
   private final FeedClient client;
   private final SlotChannel slots;
 
-  private @Nullable List<RecordStore.Gap> unfilledGaps;
+  private @Nullable List<AuditStore.Gap> unfilledGaps;
 
   /**
    * For each gap of the last attempt, the number of donors that have answered that they lack it.
    */
-  private final Map<RecordStore.Gap, Integer> absenceCounts = new HashMap<>();
+  private final Map<AuditStore.Gap, Integer> absenceCounts = new HashMap<>();
 
   private long retryDelayNs;
   private long retryNs;
@@ -46,26 +46,26 @@ public final class GapFiller {
 
   public GapFiller(
       List<NodeId> donors,
-      RecordStore store,
-      RecordLimits limits,
+      AuditStore store,
+      AuditLimits limits,
       FeedClient client,
       SlotChannel slots) {
     this.donors = donors;
     this.store = store;
     this.client = client;
     this.slots = slots;
-    appender = RecordAppender.createForRefill(store, limits.getFileBytes());
+    appender = AuditAppender.createForBackfill(store, limits.getFileBytes());
   }
 
   /** Copies one response for the first of {@code gaps} that a peer can shorten, if there is one. */
-  public boolean fillGaps(List<RecordStore.Gap> gaps, long nowNs) throws IOException {
+  public boolean fillGaps(List<AuditStore.Gap> gaps, long nowNs) throws IOException {
     boolean isRetry = gaps.equals(unfilledGaps);
     if (isRetry && nowNs < retryNs) {
       return false;
     }
     unfilledGaps = null;
     absenceCounts.clear();
-    for (RecordStore.Gap gap : gaps) {
+    for (AuditStore.Gap gap : gaps) {
       for (int attempt = 0; attempt < donors.size(); attempt++) {
         BlockCursor fetched = fetchEntries(donors.get(donorIndex), gap);
         if (fetched != null) {
@@ -84,7 +84,7 @@ public final class GapFiller {
   }
 
   /** Returns whether every donor has answered in the last attempt that it lacks all of the gap. */
-  public boolean isUnavailable(RecordStore.Gap gap) {
+  public boolean isUnavailable(AuditStore.Gap gap) {
     return absenceCounts.getOrDefault(gap, 0) == donors.size();
   }
 
@@ -94,7 +94,7 @@ public final class GapFiller {
   }
 
   /** Returns the oldest entries within {@code gap} that {@code peer} has, or null. */
-  private @Nullable BlockCursor fetchEntries(NodeId peer, RecordStore.Gap gap) {
+  private @Nullable BlockCursor fetchEntries(NodeId peer, AuditStore.Gap gap) {
     try {
       FeedClient.Answer answer =
           client.fetchRange(slots.getAddress(peer), gap.firstSequence(), gap.lastSequence());
@@ -112,7 +112,7 @@ public final class GapFiller {
     }
   }
 
-  private void appendEntries(BlockCursor fetched, RecordStore.Gap gap) throws IOException {
+  private void appendEntries(BlockCursor fetched, AuditStore.Gap gap) throws IOException {
     entries.clear();
     copyWholeBlocks(fetched, gap);
     for (DecidedEntry entry = fetched.nextEntry(); entry != null; entry = fetched.nextEntry()) {
@@ -120,7 +120,7 @@ public final class GapFiller {
           && entry.getLastSequence() <= gap.lastSequence()) {
         entry.appendTo(entries);
       }
-      if (entries.getLength() >= RecordAppender.BLOCK_BYTES) {
+      if (entries.getLength() >= AuditAppender.BLOCK_BYTES) {
         flushEntries();
       }
       copyWholeBlocks(fetched, gap);
@@ -131,7 +131,7 @@ public final class GapFiller {
     }
   }
 
-  private void copyWholeBlocks(BlockCursor fetched, RecordStore.Gap gap) throws IOException {
+  private void copyWholeBlocks(BlockCursor fetched, AuditStore.Gap gap) throws IOException {
     RecordBlockHeaderDecoder block;
     while ((block = fetched.pollCompressedBlock(gap.firstSequence(), gap.lastSequence())) != null) {
       flushEntries();

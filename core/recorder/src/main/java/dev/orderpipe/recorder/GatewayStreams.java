@@ -69,7 +69,7 @@ final class GatewayStreams {
     }
   }
 
-  private final EntryRing ring;
+  private final AuditEntryRing ring;
   private final EntrySource source;
   private final FeedProgress progress;
   private final Clock clock;
@@ -86,7 +86,7 @@ final class GatewayStreams {
 
   /** {@code disk} only provides the pauses. */
   GatewayStreams(
-      EntryRing ring, EntrySource source, FeedProgress progress, Clock clock, Disk disk) {
+      AuditEntryRing ring, EntrySource source, FeedProgress progress, Clock clock, Disk disk) {
     this.ring = ring;
     this.source = source;
     this.progress = progress;

@@ -6,7 +6,7 @@ import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.feed.message.FetchStatus;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.transport.SlotChannel;
-import dev.orderpipe.recorder.store.RecordFile;
+import dev.orderpipe.recorder.store.AuditFile;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Compares the end of this sequencer's record with the records of {@code peers}. Blocking. */
 record PeerComparison(List<NodeId> peers, FeedClient client, SlotChannel slots) {
   /** In ascending order of significance. */
-  enum Verdict {
+  enum Result {
     UNKNOWN,
     /** A peer's record resumes only after that end. */
     ABSENT,
@@ -23,19 +23,19 @@ record PeerComparison(List<NodeId> peers, FeedClient client, SlotChannel slots) 
     EQUAL
   }
 
-  Verdict compareEnd(RecordFile last) {
+  Result compareEnd(AuditFile last) {
     return peers.stream()
         .map(peer -> compareWithPeer(peer, last))
         .max(Comparator.naturalOrder())
         .orElseThrow();
   }
 
-  private Verdict compareWithPeer(NodeId peer, RecordFile last) {
+  private Result compareWithPeer(NodeId peer, AuditFile last) {
     try {
       long sequence = last.lastSequence();
       FeedClient.Answer answer = client.fetchEntries(slots.getAddress(peer), sequence, 0);
       if (answer.status() == FetchStatus.ABSENT) {
-        return Verdict.ABSENT;
+        return Result.ABSENT;
       } else if (answer.status() != FetchStatus.FOUND && answer.lastSequence() > 0) {
         // Another history can have fewer sequence numbers in more entries.
         sequence = answer.lastSequence();
@@ -44,11 +44,11 @@ record PeerComparison(List<NodeId> peers, FeedClient client, SlotChannel slots) 
       DecidedEntry entry = findEntry(answer.entries(), sequence);
       if (entry == null
           || (sequence < last.lastSequence() && entry.getIndex() < last.lastIndex())) {
-        return Verdict.UNKNOWN;
+        return Result.UNKNOWN;
       }
-      return entry.getDigest() == last.lastDigest() ? Verdict.EQUAL : Verdict.DIFFERENT;
+      return entry.getDigest() == last.lastDigest() ? Result.EQUAL : Result.DIFFERENT;
     } catch (IOException _) {
-      return Verdict.UNKNOWN;
+      return Result.UNKNOWN;
     }
   }
 

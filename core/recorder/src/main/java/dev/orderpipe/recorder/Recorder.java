@@ -17,9 +17,9 @@ import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Sender;
 import dev.orderpipe.protocol.transport.SlotChannel;
 import dev.orderpipe.protocol.transport.Transport;
-import dev.orderpipe.recorder.store.RecordFile;
-import dev.orderpipe.recorder.store.RecordStore;
-import dev.orderpipe.sequencer.AuditRecord;
+import dev.orderpipe.recorder.store.AuditFile;
+import dev.orderpipe.recorder.store.AuditStore;
+import dev.orderpipe.sequencer.AuditLog;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -31,17 +31,16 @@ import org.slf4j.LoggerFactory;
  * thread, which only copies entries and sends the live streams; docs/operating/audit.md describes
  * the design.
  */
-public final class Recorder implements Agent, AuditRecord, MessageHandler {
+public final class Recorder implements Agent, AuditLog, MessageHandler {
   private static final Logger LOG = LoggerFactory.getLogger(Recorder.class);
   static final String FAILURE_METRIC = "audit_failures_total";
 
   /** An eighth of a reply replica's memory for decisions, which only a sync frees. */
   private static final long MAX_UNSYNCED_DECISION_BYTES = 4 << 20;
 
-  private record OpenRecord(
-      RecordStore store, RecordWriter writer, RecordMaintenance maintenance) {}
+  private record OpenRecord(AuditStore store, AuditWriter writer, AuditMaintenance maintenance) {}
 
-  private final EntryRing ring = new EntryRing();
+  private final AuditEntryRing ring = new AuditEntryRing();
   private final TradingDayIndex days = new TradingDayIndex();
   private final LagDetector lag = new LagDetector();
   private final RecorderContext context;
@@ -53,7 +52,7 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
   /** The opener uses it first, and then the gap filler. */
   private final FeedClient client;
 
-  private final RecordOpener opener;
+  private final AuditOpener opener;
   private final EntryJoiner joiner;
   private final FeedProgress progress;
   private final StreamSender streams;
@@ -65,7 +64,7 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
   private long stableIndex;
   private long inheritedSequence;
   private long syncedDecisionBytes;
-  private boolean wasRefilled;
+  private boolean wasBackfilled;
 
   /** Also adds the feed to the services of the node's TCP port. */
   public Recorder(RecorderContext context, LogMember log) {
@@ -79,7 +78,7 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     peers = List.of(context.self().getPeer(0), context.self().getPeer(1));
     client = new FeedClient(environment, context.transportSettings(), transport.getKeyring());
     opener =
-        new RecordOpener(
+        new AuditOpener(
             environment,
             writerThread,
             context.disk(),
@@ -117,18 +116,18 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
   @Override
   public boolean isVerifiedCopy() {
     // A gap that the verification finds precedes its end, so the order of the reads matters.
-    return open != null && open.maintenance().isVerified() && isRefilled();
+    return open != null && open.maintenance().isVerified() && isBackfilled();
   }
 
   @Override
-  public boolean isRefilling() {
-    return open == null || !wasRefilled || !open.maintenance().isRefilled();
+  public boolean isBackfilling() {
+    return open == null || !wasBackfilled || !open.maintenance().isBackfilled();
   }
 
-  private boolean isRefilled() {
+  private boolean isBackfilled() {
     return open != null
         && Math.min(open.writer().getDurableIndex(), open.store().getLastIndex()) >= stableIndex
-        && open.maintenance().isRefilled();
+        && open.maintenance().isBackfilled();
   }
 
   @Override
@@ -158,7 +157,7 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
       return;
     }
     long nowNs = context.environment().getClock().getMonotonicNs();
-    RecordMaintenance maintenance = open.maintenance();
+    AuditMaintenance maintenance = open.maintenance();
     maintenance.setRefusesOrders(refusesOrders);
     maintenance.setInheritedSequence(inheritedSequence);
     open.writer().setPaused(!maintenance.mayGrow());
@@ -167,8 +166,8 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
     lag.addSample(commitIndex, nowNs);
     boolean hasEnd = isConnected && !isFailing && lag.isCurrent(open.store().getLastIndex());
     completeGauge.set(hasEnd && maintenance.isVerified() && maintenance.isGapless() ? 1 : 0);
-    if (!wasRefilled && isConnected && isRefilled()) {
-      wasRefilled = true;
+    if (!wasBackfilled && isConnected && isBackfilled()) {
+      wasBackfilled = true;
       LOG.info("The audit record has the peers' rows through checkpoint {}", stableIndex);
     }
   }
@@ -181,13 +180,13 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
   @Override
   public int doWork(long nowNs) {
     if (open == null) {
-      RecordStore store = opener.pollStore(nowNs);
+      AuditStore store = opener.pollStore(nowNs);
       if (store == null) {
         return 0;
       }
       open = startRecording(store);
     }
-    RecordWriter writer = open.writer();
+    AuditWriter writer = open.writer();
     int entryCount = joiner.joinEntries(writer.getRetainedNumber(), nowNs);
     progress.publishProgress(entryCount > 0, joiner.isLive(nowNs), nowNs);
     decisions.setDemand(log.getCommitIndex(), progress.hasLiveSubscriber(nowNs));
@@ -216,19 +215,18 @@ public final class Recorder implements Agent, AuditRecord, MessageHandler {
             Math.min(open.writer().getNextDeadlineNs(), open.maintenance().getNextDeadlineNs()));
   }
 
-  private OpenRecord startRecording(RecordStore store) {
-    RecordFile last = store.findLastFile();
+  private OpenRecord startRecording(AuditStore store) {
+    AuditFile last = store.findLastFile();
     decisions.restartAt(last == null ? 1 : last.lastIndex() + 1);
     server.setStore(store);
     Environment environment = context.environment();
     GapFiller filler =
         new GapFiller(peers, store, context.limits(), client, context.transport().getSlotChannel());
-    RecordWriter writer =
-        new RecordWriter(environment, writerThread, ring, store, context.limits());
-    return new OpenRecord(store, writer, new RecordMaintenance(context, store, filler, days));
+    AuditWriter writer = new AuditWriter(environment, writerThread, ring, store, context.limits());
+    return new OpenRecord(store, writer, new AuditMaintenance(context, store, filler, days));
   }
 
-  private void requestSyncIfDue(RecordWriter writer) {
+  private void requestSyncIfDue(AuditWriter writer) {
     long durableIndex = writer.getDurableIndex();
     long snapshotIndex = log.getDurableSnapshotIndex();
     if (durableIndex >= snapshotIndex) {

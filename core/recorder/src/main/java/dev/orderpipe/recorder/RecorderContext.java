@@ -5,7 +5,7 @@ import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.protocol.transport.TransportSettings;
-import dev.orderpipe.recorder.store.RecordLimits;
+import dev.orderpipe.recorder.store.AuditLimits;
 import java.util.function.Supplier;
 
 /**
@@ -21,5 +21,5 @@ public record RecorderContext(
     TransportSettings transportSettings,
     Disk disk,
     long minFreeDiskBytes,
-    RecordLimits limits,
-    Supplier<RecordLimits> currentLimits) {}
+    AuditLimits limits,
+    Supplier<AuditLimits> currentLimits) {}

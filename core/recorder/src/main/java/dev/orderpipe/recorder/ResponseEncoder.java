@@ -3,8 +3,8 @@ package dev.orderpipe.recorder;
 import dev.orderpipe.feed.exchange.FeedEnvelope;
 import dev.orderpipe.feed.exchange.SplitList;
 import dev.orderpipe.feed.exchange.TicketTable;
+import dev.orderpipe.feed.format.AuditBlocks;
 import dev.orderpipe.feed.format.BlockEncoder;
-import dev.orderpipe.feed.format.RecordBlocks;
 import dev.orderpipe.feed.message.FetchResponseEncoder;
 import dev.orderpipe.feed.message.FetchStatus;
 import dev.orderpipe.io.BulkMessage;
@@ -28,12 +28,12 @@ final class ResponseEncoder {
       new FetchResponseEncoder().wrap(new Buffer(HEADER_BYTES), 0);
   private final BlockEncoder blocks = new BlockEncoder();
   private final FeedEnvelope envelope;
-  private final EntryRing ring;
+  private final AuditEntryRing ring;
   private final AtomicLong sentBytes;
   private long nextNonce;
   private int headerOffset;
 
-  ResponseEncoder(FeedEnvelope envelope, EntryRing ring, AtomicLong sentBytes) {
+  ResponseEncoder(FeedEnvelope envelope, AuditEntryRing ring, AtomicLong sentBytes) {
     this.sentBytes = sentBytes;
     this.envelope = envelope;
     this.ring = ring;
@@ -46,11 +46,11 @@ final class ResponseEncoder {
     int offset = FetchResponseEncoder.addressesEncodingOffset();
     for (NodeId node : NodeId.getGroup(Role.SEQUENCER)) {
       InetSocketAddress address = slots.getAddress(node);
-      header.ports(node.slot(), address.getPort());
+      header.ports(node.replicaIndex(), address.getPort());
       header
           .buffer()
           .putBytes(
-              offset + node.slot() * Addresses.LENGTH,
+              offset + node.replicaIndex() * Addresses.LENGTH,
               Addresses.encode(address),
               0,
               Addresses.LENGTH);
@@ -64,14 +64,16 @@ final class ResponseEncoder {
         .timelineId(map.timeline().id())
         .standby(Flags.encode(!map.isPrimary(siteId)));
     Site other = map.getOtherSite(siteId);
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      header.otherPorts(slot, other.exists() ? other.getSequencerAddress(slot).getPort() : 0);
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      header.otherPorts(
+          replicaIndex, other.exists() ? other.getSequencerAddress(replicaIndex).getPort() : 0);
       if (other.exists()) {
         header
             .buffer()
             .putBytes(
-                FetchResponseEncoder.otherAddressesEncodingOffset() + slot * Addresses.LENGTH,
-                Addresses.encode(other.getSequencerAddress(slot)),
+                FetchResponseEncoder.otherAddressesEncodingOffset()
+                    + replicaIndex * Addresses.LENGTH,
+                Addresses.encode(other.getSequencerAddress(replicaIndex)),
                 0,
                 Addresses.LENGTH);
       }
@@ -105,13 +107,13 @@ final class ResponseEncoder {
    */
   long copyFromRing(long sequence, long lastSequence, int minBytes, BulkMessage message) {
     long number = ring.findEntry(sequence);
-    if (number == EntryRing.NOT_FOUND || ring.getFirstSequence(number) > sequence) {
+    if (number == AuditEntryRing.NOT_FOUND || ring.getFirstSequence(number) > sequence) {
       return 0;
     }
-    int offset = message.claim(RecordBlocks.HEADER_BYTES);
+    int offset = message.claim(AuditBlocks.HEADER_BYTES);
     int previousLength = message.getLength();
     if (ring.copyEntries(number, lastSequence, minBytes, message) == 0) {
-      message.trim(0, RecordBlocks.HEADER_BYTES);
+      message.trim(0, AuditBlocks.HEADER_BYTES);
       return 0;
     }
     return blocks.putUncompressedHeader(

@@ -15,7 +15,7 @@ class EntryRingTest {
   private static final int MAX_PAYLOAD_BYTES = 70_000;
   private static final int DECISION_COUNT = 19;
 
-  private final EntryRing ring = new EntryRing();
+  private final AuditEntryRing ring = new AuditEntryRing();
   private final Buffer decisions = new Buffer(DECISION_COUNT);
 
   @Test
@@ -23,10 +23,10 @@ class EntryRingTest {
     long retainedNumber = 0;
     for (int stallCount = 0; stallCount < 3; stallCount++) {
       while (tryAppendEntry(retainedNumber)) {
-        assertThat(ring.getBytesFrom(retainedNumber)).isLessThanOrEqualTo(EntryRing.MAX_BYTES);
+        assertThat(ring.getBytesFrom(retainedNumber)).isLessThanOrEqualTo(AuditEntryRing.MAX_BYTES);
       }
       assertThat(ring.getBytesFrom(retainedNumber))
-          .isGreaterThan(EntryRing.MAX_BYTES - 2 * MAX_PAYLOAD_BYTES);
+          .isGreaterThan(AuditEntryRing.MAX_BYTES - 2 * MAX_PAYLOAD_BYTES);
       for (long end = ring.getEndNumber() - 100; retainedNumber < end; retainedNumber++) {
         assertEntry(retainedNumber);
       }
@@ -41,7 +41,8 @@ class EntryRingTest {
 
     long firstNumber = ring.findEntry(1);
     assertThat((int) ring.getBytesFrom(firstNumber))
-        .isBetween(EntryRing.HISTORY_BYTES - 2 * MAX_PAYLOAD_BYTES, EntryRing.HISTORY_BYTES);
+        .isBetween(
+            AuditEntryRing.HISTORY_BYTES - 2 * MAX_PAYLOAD_BYTES, AuditEntryRing.HISTORY_BYTES);
     assertThat(ring.copyEntries(firstNumber - 1, Long.MAX_VALUE, 1, new BulkMessage())).isZero();
     for (long number = firstNumber; number < ring.getEndNumber(); number++) {
       assertEntry(number);

@@ -92,8 +92,8 @@ final class LinkOutput implements StageOutput {
   }
 
   private void updateEjections() {
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      sender.setEjected(slot, view.isEjected(NodeId.of(downstream, slot)));
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      sender.setEjected(replicaIndex, view.isEjected(NodeId.of(downstream, replicaIndex)));
     }
   }
 }

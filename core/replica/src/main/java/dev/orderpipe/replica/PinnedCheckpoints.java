@@ -31,8 +31,8 @@ final class PinnedCheckpoints {
     Arrays.setAll(indexes, i -> oldest.length == 0 ? 0 : oldest[i % oldest.length]);
   }
 
-  void recordAnnouncement(int slot, long stableIndex, long fallbackIndex) {
-    int offset = INDEXES_PER_SEQUENCER * slot;
+  void recordAnnouncement(int replicaIndex, long stableIndex, long fallbackIndex) {
+    int offset = INDEXES_PER_SEQUENCER * replicaIndex;
     if (indexes[offset] != stableIndex || indexes[offset + 1] != fallbackIndex) {
       indexes[offset] = stableIndex;
       indexes[offset + 1] = fallbackIndex;

@@ -21,7 +21,7 @@ import dev.orderpipe.replica.snapshot.SnapshotServer;
 import dev.orderpipe.replica.snapshot.StagePreloader;
 import dev.orderpipe.replica.stage.InsufficientMemoryException;
 import dev.orderpipe.replica.stage.StreamPosition;
-import dev.orderpipe.storage.BackgroundTurns;
+import dev.orderpipe.storage.BackgroundScheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
@@ -59,13 +59,13 @@ public final class ReplicaService implements NodeService {
   private final DiskSpaceMonitor diskSpace;
   private final DiskReserve reserve;
   private final Reporter reporter;
-  private final BackgroundTurns turns;
+  private final BackgroundScheduler scheduler;
   private final AtomicLong unverifiedGauge;
   private final AtomicLong outdatedGauge;
   private @Nullable RunningStage running;
   private ReplicaState state = ReplicaState.LOADING;
 
-  /** Names the current state, so that a verdict on an earlier one is not applied to it. */
+  /** Names the current state, so that a result on an earlier one is not applied to it. */
   private int stateNonce;
 
   private boolean diverged;
@@ -97,8 +97,8 @@ public final class ReplicaService implements NodeService {
             context.getMetrics());
     reserve = new DiskReserve(context, snapshotWorker);
     reporter = new Reporter(context, link, history, diskSpace);
-    turns = context.snapshots().getFileStore().getTurns();
-    turns.assignSlot(context.self().slot(), environment.getClock());
+    scheduler = context.snapshots().getFileStore().getScheduler();
+    scheduler.assignReplicaIndex(context.self().replicaIndex(), environment.getClock());
     stateNonce = createStateNonce();
     unverifiedGauge = context.getMetrics().register(UNVERIFIED_METRIC);
     outdatedGauge = context.getMetrics().register(OUTDATED_METRIC);
@@ -118,7 +118,7 @@ public final class ReplicaService implements NodeService {
     if (fromSequencer
         && type == MessageType.CLUSTER_STATE
         && length >= ClusterStateDecoder.BLOCK_LENGTH) {
-      onClusterState(Objects.requireNonNull(node).slot(), buffer, offset);
+      onClusterState(Objects.requireNonNull(node).replicaIndex(), buffer, offset);
     } else if (fromSequencer && type == MessageType.CONGESTION) {
       throttle.recordCongestion(context.environment().getClock().getMonotonicNs());
     }
@@ -128,14 +128,15 @@ public final class ReplicaService implements NodeService {
     }
   }
 
-  private void onClusterState(int slot, Buffer buffer, int offset) {
+  private void onClusterState(int replicaIndex, Buffer buffer, int offset) {
     clusterState.wrap(
         buffer, offset, ClusterStateDecoder.BLOCK_LENGTH, ClusterStateDecoder.SCHEMA_VERSION);
     diverged |=
         running != null && clusterState.divergedNonces(context.self().index()) == stateNonce;
     view.updateFrom(clusterState);
     link.setEjected(view.isEjected(context.self()));
-    pinned.recordAnnouncement(slot, clusterState.stableIndex(), clusterState.fallbackIndex());
+    pinned.recordAnnouncement(
+        replicaIndex, clusterState.stableIndex(), clusterState.fallbackIndex());
     throttle.recordSequence(
         clusterState.lastSequence(), context.environment().getClock().getMonotonicNs());
   }
@@ -180,7 +181,7 @@ public final class ReplicaService implements NodeService {
   }
 
   /**
-   * Ends the process if its disk has failed, so that the slot can be refilled. That happens only
+   * Ends the process if its disk has failed, so that the slot can be replaced. That happens only
    * when both peers have just stored a checkpoint, and so can do without this replica.
    */
   private void checkDiskFailure(RunningStage stage) {
@@ -228,8 +229,8 @@ public final class ReplicaService implements NodeService {
           view.getEpoch(),
           history.getLastIndex());
     }
-    turns.setCatchingUp(state != ReplicaState.LIVE);
-    turns.setDelaysWrites(
+    scheduler.setCatchingUp(state != ReplicaState.LIVE);
+    scheduler.setDelaysWrites(
         state == ReplicaState.LIVE && view.isAvailable() && !view.hasEjectedNode());
     CheckpointId checkpoint =
         running == null ? CheckpointId.INITIAL : running.getDurableCheckpoint();

@@ -10,9 +10,9 @@ import dev.orderpipe.replica.stage.Responder;
 
 /**
  * Releases the reply stage's output once its entries are committed and, in both earlier stages, the
- * replica in this slot or two replicas have computed the batches that it consumed. Equal replies
- * from two reply replicas thus prove two distinct replicas of every stage, and the gateway, or a
- * replica on its behalf, waits for those.
+ * replica in this replica index or two replicas have computed the batches that it consumed. Equal
+ * replies from two reply replicas thus prove two distinct replicas of every stage, and the gateway,
+ * or a replica on its behalf, waits for those.
  */
 final class ReplyOutput implements StageOutput {
   private final Responder responder;

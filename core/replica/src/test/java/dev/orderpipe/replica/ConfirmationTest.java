@@ -16,9 +16,9 @@ final class ConfirmationTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void oneDeadReplicaPerStageDelaysNoReply(int slot) {
-    Role.STAGES.forEach(stage -> pipeline.getReplica(stage, slot).crash());
-    TestReplica survivor = pipeline.getReplica(Role.REPLY, (slot + 1) % NodeId.GROUP_SIZE);
+  void oneDeadReplicaPerStageDelaysNoReply(int replicaIndex) {
+    Role.STAGES.forEach(stage -> pipeline.getReplica(stage, replicaIndex).crash());
+    TestReplica survivor = pipeline.getReplica(Role.REPLY, (replicaIndex + 1) % NodeId.GROUP_SIZE);
 
     for (long sequence = 1; sequence <= 20; sequence++) {
       pipeline.sendBatches(1);

@@ -59,8 +59,8 @@ final class ScriptedSequencer implements Agent, MessageHandler {
     sender = new LinkSender(node.process(), node.transport(), Role.ORDER, TestPipeline.LINK);
     sender.reset(epoch, 0, 0);
     // This node stands for the whole group, and so is the source of every order replica.
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      sender.subscribeReceiver(slot, Long.MAX_VALUE);
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      sender.subscribeReceiver(replicaIndex, Long.MAX_VALUE);
     }
   }
 

@@ -46,8 +46,8 @@ final class TestPipeline {
     waitUntilLive();
   }
 
-  TestReplica getReplica(Role stage, int slot) {
-    return replicas.get(NodeId.of(stage, slot).index() - NodeId.GROUP_SIZE);
+  TestReplica getReplica(Role stage, int replicaIndex) {
+    return replicas.get(NodeId.of(stage, replicaIndex).index() - NodeId.GROUP_SIZE);
   }
 
   ReplicaReportDecoder getReport(TestReplica replica) {

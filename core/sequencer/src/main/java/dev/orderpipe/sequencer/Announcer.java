@@ -35,7 +35,7 @@ final class Announcer {
   private final ReplicatedLog log;
   private final SequencerState committed;
   private final ClusterMonitor monitor;
-  private final AuditRecord auditRecord;
+  private final AuditLog auditLog;
 
   Announcer(
       NodeId self,
@@ -43,8 +43,8 @@ final class Announcer {
       ReplicatedLog log,
       SequencerState committed,
       ClusterMonitor monitor,
-      AuditRecord auditRecord) {
-    this.auditRecord = auditRecord;
+      AuditLog auditLog) {
+    this.auditLog = auditLog;
     this.self = self;
     this.transport = transport;
     this.log = log;
@@ -64,26 +64,26 @@ final class Announcer {
   }
 
   boolean isAuditRecordAtLimit() {
-    return auditRecord.isAtLimit();
+    return auditLog.isAtLimit();
   }
 
   /** Reports to both peers and to the local monitor, which judges this member like any other. */
   void sendReport(boolean caughtUp, boolean lowDisk) {
-    auditRecord.setInheritedSequence(committed.getInheritedSequence());
-    auditRecord.onPartitionState(
+    auditLog.setInheritedSequence(committed.getInheritedSequence());
+    auditLog.onPartitionState(
         committed.getCheckpoints().getStable().index(),
         Math.max(log.getCommitIndex(), monitor.getMajorityIndex(Role.SEQUENCER)),
         caughtUp && !monitor.isIsolated(),
         monitor.hasLowDisk());
     report
         .recovering(Flags.encode(!caughtUp))
-        .lowDisk(Flags.encode(lowDisk || auditRecord.isAtLimit()))
-        .holdsAuditRecord(Flags.encode(caughtUp && auditRecord.isVerifiedCopy()))
+        .lowDisk(Flags.encode(lowDisk || auditLog.isAtLimit()))
+        .holdsAuditRecord(Flags.encode(caughtUp && auditLog.isVerifiedCopy()))
         .maxVersion((short) transport.getActiveVersion().getSupported().max())
         .reachableNodes(monitor.getReachableNodes())
         .epochMicros(monitor.getClusterClock().getLocalMicros())
         .commitIndex(log.getCommitIndex())
-        .checkpointIndex(auditRecord.getStoredCheckpointIndex());
+        .checkpointIndex(auditLog.getStoredCheckpointIndex());
     for (NodeId node : NodeId.ALL) {
       report.receivedCounts(node.index(), (int) transport.getReceivedCount(node));
       report.lostCounts(node.index(), (int) transport.getLostCount(node));
@@ -94,11 +94,11 @@ final class Announcer {
 
   /**
    * Returns whether a row may have fewer than two intact copies. The peers' reports do not excuse a
-   * refill, because one of their copies may have been damaged since its verification.
+   * backfill, because one of their copies may have been damaged since its verification.
    */
   boolean isAuditRecordDegraded() {
-    return auditRecord.isRefilling()
-        || (!auditRecord.isVerifiedCopy()
+    return auditLog.isBackfilling()
+        || (!auditLog.isVerifiedCopy()
             && !(monitor.holdsAuditRecord(self.getPeer(0))
                 && monitor.holdsAuditRecord(self.getPeer(1))));
   }

@@ -195,9 +195,11 @@ final class CommitHandler {
   }
 
   private void applyMembership() {
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      log.setExcluded(slot, state.getMembership().isEjected(NodeId.of(Role.SEQUENCER, slot)));
-      emitter.setEjected(slot, state.getMembership().isEjected(NodeId.of(Role.ORDER, slot)));
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      log.setExcluded(
+          replicaIndex, state.getMembership().isEjected(NodeId.of(Role.SEQUENCER, replicaIndex)));
+      emitter.setEjected(
+          replicaIndex, state.getMembership().isEjected(NodeId.of(Role.ORDER, replicaIndex)));
     }
   }
 

@@ -58,7 +58,7 @@ final class MessageRouter implements MessageHandler {
       if (type == MessageType.REPLICA_REPORT && length >= ReplicaReportDecoder.BLOCK_LENGTH) {
         onReplicaReport(node, bootId, replicaReport.wrap(buffer, offset, length, VERSION));
       } else if (type == MessageType.READ_OVERRUN || type == MessageType.PREFETCH_DONE) {
-        clients.onPrefetchMessage(node.slot(), type, buffer, offset, length);
+        clients.onPrefetchMessage(node.replicaIndex(), type, buffer, offset, length);
       } else {
         link.onMessage(sender, type, buffer, offset, length);
       }
@@ -75,7 +75,7 @@ final class MessageRouter implements MessageHandler {
     commits.raiseEpoch(report.epoch());
     monitor.onReplicaReport(node, bootId, report);
     if (node.role() == Role.REPLY) {
-      batching.recordProgress(node.slot(), report.appliedIndex());
+      batching.recordProgress(node.replicaIndex(), report.appliedIndex());
     }
   }
 }

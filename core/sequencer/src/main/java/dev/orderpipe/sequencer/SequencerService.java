@@ -67,7 +67,7 @@ public final class SequencerService implements NodeService, LogListener {
   private final Environment environment;
   private final Transport transport;
   private final ReplicatedLog log;
-  private final AuditRecord auditRecord;
+  private final AuditLog auditLog;
   private final LogMigration migration;
   private final ClusterMonitor monitor;
   private final FlowWindow window;
@@ -94,7 +94,7 @@ public final class SequencerService implements NodeService, LogListener {
       Environment environment,
       Transport transport,
       ReplicatedLog log,
-      AuditRecord auditRecord,
+      AuditLog auditLog,
       LogMigration migration,
       Disk dataDisk,
       IntFunction<FeedClient> feedsByPartition) {
@@ -103,7 +103,7 @@ public final class SequencerService implements NodeService, LogListener {
     this.environment = environment;
     this.transport = transport;
     this.log = log;
-    this.auditRecord = auditRecord;
+    this.auditLog = auditLog;
     this.migration = migration;
     dataLoss = new AcceptedDataLoss(dataDisk, environment);
     Metrics metrics = environment.getMetrics();
@@ -133,10 +133,10 @@ public final class SequencerService implements NodeService, LogListener {
             log,
             committed,
             monitor,
-            auditRecord::recordLiveReader,
+            auditLog::recordLiveReader,
             environment);
     sites = new SiteAgent(self, channel, log, committed, monitor, splits, environment);
-    announcer = new Announcer(self, transport, log, committed, monitor, auditRecord);
+    announcer = new Announcer(self, transport, log, committed, monitor, auditLog);
     heartbeat =
         new Heartbeat(
             environment.getClock(),
@@ -156,7 +156,7 @@ public final class SequencerService implements NodeService, LogListener {
             new ReplacementContext(
                 settings.partition().partition(),
                 self,
-                config.refill(),
+                config.replacement(),
                 transport.getSlotChannel(),
                 environment.getRandom()),
             committed,
@@ -261,7 +261,7 @@ public final class SequencerService implements NodeService, LogListener {
       heartbeat.markBusy();
     }
     environment.recordSequence(committed.getLastSequence());
-    auditRecord.onEntry(index, getAuditDay());
+    auditLog.onEntry(index, getAuditDay());
     splits.onEntry(payload, offset, length);
     if (leader != null
         && (wasDeciding != committed.getSites().isDeciding()
@@ -279,7 +279,7 @@ public final class SequencerService implements NodeService, LogListener {
   public void restoreSnapshot(long index, long digest, byte[] state) {
     commits.restoreSnapshot(index, digest, state);
 
-    auditRecord.onSnapshot(index, getAuditDay());
+    auditLog.onSnapshot(index, getAuditDay());
     warnIfSettingsDiffer();
   }
 

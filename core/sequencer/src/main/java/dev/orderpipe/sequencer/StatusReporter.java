@@ -57,12 +57,14 @@ record StatusReporter(
   private String describeWarnings() {
     StringJoiner warnings = new StringJoiner("; ");
     addNodes(
-        warnings, "slow machine", node -> node.role() == Role.SEQUENCER && log.isSlow(node.slot()));
+        warnings,
+        "slow machine",
+        node -> node.role() == Role.SEQUENCER && log.isSlow(node.replicaIndex()));
     ClusterClock clock = monitor.getClusterClock();
     addNodes(
         warnings,
         "clock off by over 1 s",
-        node -> node.role() == Role.SEQUENCER && clock.isOutvoted(node.slot()));
+        node -> node.role() == Role.SEQUENCER && clock.isOutvoted(node.replicaIndex()));
     if (heartbeat.isAvailable() && clock.getAgreedMicros() == ClusterClock.NO_TIME) {
       warnings.add("no two sequencers' clocks agree, so the trading day does not end");
     }

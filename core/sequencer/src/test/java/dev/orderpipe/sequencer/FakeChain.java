@@ -43,10 +43,11 @@ final class FakeChain implements Agent, MessageHandler {
   private long appliedIndex;
   private long nextReportNs;
 
-  FakeChain(Simulation simulation, int slot) throws IOException {
+  FakeChain(Simulation simulation, int replicaIndex) throws IOException {
     for (Role stage : Role.STAGES) {
       replicas.add(
-          SimulatedPartition.SMALLEST_DATAGRAMS.createNode(simulation, NodeId.of(stage, slot)));
+          SimulatedPartition.SMALLEST_DATAGRAMS.createNode(
+              simulation, NodeId.of(stage, replicaIndex)));
     }
     SimulatedEndpoint order = replicas.getFirst();
     link = new LinkReceiver(order.process(), order.transport(), Role.SEQUENCER, TestCluster.LINK);

@@ -147,13 +147,16 @@ class PrefetchGateTest {
     return stamps.stream().filter(stamp -> stamp.sessionId() == 1).count();
   }
 
-  private void confirmPrefetch(int slot, long sessionNumber, long endNumber) {
-    confirmPrefetch(slot, sessionNumber, endNumber, 0);
+  private void confirmPrefetch(int replicaIndex, long sessionNumber, long endNumber) {
+    confirmPrefetch(replicaIndex, sessionNumber, endNumber, 0);
   }
 
-  private void confirmPrefetch(int slot, long sessionNumber, long endNumber, int costPerRequestNs) {
+  private void confirmPrefetch(
+      int replicaIndex, long sessionNumber, long endNumber, int costPerRequestNs) {
     sendFromOrderReplica(
-        slot, MessageType.PREFETCH_DONE, encodeDone(sessionNumber, endNumber, costPerRequestNs));
+        replicaIndex,
+        MessageType.PREFETCH_DONE,
+        encodeDone(sessionNumber, endNumber, costPerRequestNs));
   }
 
   private Buffer encodeDone(long sessionNumber, long endNumber, int costPerRequestNs) {
@@ -167,8 +170,8 @@ class PrefetchGateTest {
     return body;
   }
 
-  private void sendFromOrderReplica(int slot, MessageType type, Buffer body) {
-    cluster.chains.get(slot).sendFromOrderReplica(type, body);
+  private void sendFromOrderReplica(int replicaIndex, MessageType type, Buffer body) {
+    cluster.chains.get(replicaIndex).sendFromOrderReplica(type, body);
     cluster.simulation.runFor(Duration.ofMillis(8));
   }
 }

@@ -56,13 +56,13 @@ final class TestCluster {
       SimulatedDisk data = simulation.createDisk();
       LogDisks.format(data);
       startMember(id, data, simulation.createDisk());
-      chains.add(new FakeChain(simulation, id.slot()));
+      chains.add(new FakeChain(simulation, id.replicaIndex()));
     }
     waitForLeader();
   }
 
   Member getMember(NodeId id) {
-    return members[id.slot()];
+    return members[id.replicaIndex()];
   }
 
   void restartMember(NodeId id) throws IOException {
@@ -115,7 +115,7 @@ final class TestCluster {
     LogSettings logSettings = LogSettings.createSmall(SETTINGS.maxPayloadBytes());
     LogMember log =
         LogMember.open(
-            id.slot(), logSettings, endpoint.process(), endpoint.transport(), data, proof);
+            id.replicaIndex(), logSettings, endpoint.process(), endpoint.transport(), data, proof);
     SequencerService service =
         new SequencerService(
             id,
@@ -144,6 +144,6 @@ final class TestCluster {
           service.onMessage(sender, type, buffer, offset, length);
         },
         service);
-    members[id.slot()] = new Member(id, endpoint.process(), service, data, proof);
+    members[id.replicaIndex()] = new Member(id, endpoint.process(), service, data, proof);
   }
 }

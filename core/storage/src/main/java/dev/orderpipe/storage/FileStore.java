@@ -22,7 +22,7 @@ public final class FileStore {
   private final ContentDirectory directory;
   private final DescriptorBudget descriptors;
   private final WritePacer pacer;
-  private final BackgroundTurns turns;
+  private final BackgroundScheduler scheduler;
 
   /** Opens the store on {@code disk}, and deletes the files that a crash left incomplete. */
   public FileStore(Disk disk) throws IOException {
@@ -30,11 +30,11 @@ public final class FileStore {
     directory = new ContentDirectory(this.disk);
     descriptors = new DescriptorBudget(disk);
     pacer = new WritePacer(disk);
-    turns = new BackgroundTurns(pacer);
+    scheduler = new BackgroundScheduler(pacer);
   }
 
-  public BackgroundTurns getTurns() {
-    return turns;
+  public BackgroundScheduler getScheduler() {
+    return scheduler;
   }
 
   /** Starts a new file with the logical {@code name}, which only a recovery will read. */

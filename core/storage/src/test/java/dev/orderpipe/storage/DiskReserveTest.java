@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class DiskReserveTest {
   private static final int RESERVE_BYTES = 1 << 20;
 
-  private final SimulatedHost host = new SimulatedHost(1);
+  private final SimulatedStoreHost host = new SimulatedStoreHost(1);
   private final FileStore store = host.getStore();
 
   DiskReserveTest() throws IOException {

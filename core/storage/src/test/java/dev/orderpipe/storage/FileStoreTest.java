@@ -15,11 +15,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FileStoreTest {
-  private SimulatedHost host;
+  private SimulatedStoreHost host;
 
   @BeforeEach
   void createHost() throws IOException {
-    host = new SimulatedHost(1);
+    host = new SimulatedStoreHost(1);
   }
 
   @ParameterizedTest
@@ -76,7 +76,7 @@ class FileStoreTest {
 
   @Test
   void receiverAcceptsOnlyTheAnnouncedContent() throws IOException {
-    StoredFile file = new SimulatedHost(2).writeFile("a", createContent(100));
+    StoredFile file = new SimulatedStoreHost(2).writeFile("a", createContent(100));
     try (StoredFileWriter receiver = host.getStore().createReceiver(file)) {
       receiver.write(new byte[100]);
       assertThatThrownBy(receiver::finish).isInstanceOf(CorruptFileException.class);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * both have a record, its time and its decision must be equal.
  */
 final class EventMerger implements LogReplay.RecordHandler {
-  private final RecordCursor cursor;
+  private final AuditCursor cursor;
   private final Predicate<BatchReader> filter;
   private final EventDecoder decoder;
   private final Coverage coverage;
@@ -25,7 +25,7 @@ final class EventMerger implements LogReplay.RecordHandler {
   private int replayedDay = Coverage.UNKNOWN_DAY;
 
   EventMerger(
-      RecordCursor cursor,
+      AuditCursor cursor,
       Predicate<BatchReader> filter,
       EventDecoder decoder,
       Coverage coverage,

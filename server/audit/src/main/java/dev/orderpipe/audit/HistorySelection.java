@@ -5,8 +5,8 @@ import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.protocol.TradingDays;
-import dev.orderpipe.recorder.store.RecordFile;
-import dev.orderpipe.recorder.store.RecordFileReader;
+import dev.orderpipe.recorder.store.AuditFile;
+import dev.orderpipe.recorder.store.AuditFileReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HistorySelection {
   /** A file, or its leading entries. */
-  record Part(Disk disk, RecordFile file, boolean isArchived) {}
+  record Part(Disk disk, AuditFile file, boolean isArchived) {}
 
   /** Which files before a gap are selected, although no hash chain crosses it. */
   enum UnprovedFiles {
@@ -249,7 +249,7 @@ final class HistorySelection {
         || (previous != null && endSequence <= previous.file().lastSequence())) {
       return;
     }
-    RecordFile prefix = describePrefix(candidate, endSequence);
+    AuditFile prefix = describePrefix(candidate, endSequence);
     LongPredicate isKnownDigest = createDigestTest(known, endSequence);
     if (prefix == null || isKnownDigest == null) {
       return;
@@ -261,7 +261,7 @@ final class HistorySelection {
     }
   }
 
-  private void selectPart(Part file, RecordFile prefix) {
+  private void selectPart(Part file, AuditFile prefix) {
     Part part = new Part(file.disk(), prefix, file.isArchived());
     candidates.remove(part);
     selected.put(file, part);
@@ -276,20 +276,20 @@ final class HistorySelection {
       DecidedEntry successor = readEntry(known, sequence + 1);
       return successor == null ? null : successor::isSuccessorOf;
     }
-    RecordFile prefix = describePrefix(known, sequence);
+    AuditFile prefix = describePrefix(known, sequence);
     return prefix == null ? null : digest -> digest == prefix.lastDigest();
   }
 
-  private static @Nullable RecordFile describePrefix(Part part, long endSequence)
+  private static @Nullable AuditFile describePrefix(Part part, long endSequence)
       throws IOException {
-    RecordFile file = part.file();
+    AuditFile file = part.file();
     if (file.lastSequence() == endSequence) {
       return file;
     }
     DecidedEntry last = readEntry(part, endSequence);
     return last == null
         ? null
-        : new RecordFile(
+        : new AuditFile(
             file.name(),
             file.firstSequence(),
             file.tradingDay(),
@@ -302,7 +302,7 @@ final class HistorySelection {
 
   /** Returns null for a damaged block, which the cursor reports if it needs it. */
   private static @Nullable DecidedEntry readEntry(Part part, long sequence) throws IOException {
-    try (RecordFileReader reader = new RecordFileReader(part.disk(), part.file().name())) {
+    try (AuditFileReader reader = new AuditFileReader(part.disk(), part.file().name())) {
       BulkMessage block = new BulkMessage();
       reader.seek(sequence, 0);
       reader.readBlock(block);
@@ -313,7 +313,7 @@ final class HistorySelection {
       }
       return entry;
     } catch (IOException e) {
-      if (RecordFileReader.indicatesDamage(e)) {
+      if (AuditFileReader.indicatesDamage(e)) {
         return null;
       }
       throw e;

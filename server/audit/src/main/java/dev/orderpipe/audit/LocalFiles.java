@@ -5,7 +5,7 @@ import dev.orderpipe.node.OwnerFile;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.recorder.store.RecordFile;
+import dev.orderpipe.recorder.store.AuditFile;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.storage.AuditArchive;
 import dev.orderpipe.supervisor.storage.PreUpgradeFiles;
@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 
 /** The files of one partition on this machine, with those of {@code sequencers} only. */
 public record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequencers) {
-  private static final String RECORD_GLOB = RecordFile.PREFIX + "*" + RecordFile.SUFFIX;
+  private static final String RECORD_GLOB = AuditFile.PREFIX + "*" + AuditFile.SUFFIX;
   private static final String SEGMENT_GLOB = "*.segment";
 
   /** A log has no segment before its first start. */
@@ -62,7 +62,7 @@ public record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequen
     List<Path> directories = new ArrayList<>();
     for (NodeConfig node : omitForeignData(listNodes(Role.SEQUENCER))) {
       directories.add(PreUpgradeFiles.getDirectory(getDataDirectory(node)));
-      if (isCurrentOccupant(node) && !isRunning(node)) {
+      if (isCurrentInstance(node) && !isRunning(node)) {
         directories.add(getDataDirectory(node));
       }
     }
@@ -101,7 +101,7 @@ public record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequen
         == 1;
   }
 
-  boolean isCurrentOccupant(NodeConfig node) {
+  boolean isCurrentInstance(NodeConfig node) {
     return node.generation() == cluster.config().getNode(partition, node.id()).generation();
   }
 
@@ -139,7 +139,7 @@ public record LocalFiles(Cluster cluster, int partition, List<NodeConfig> sequen
         .toList();
   }
 
-  /** Returns the current occupants, and all that they may have replaced. */
+  /** Returns the current instances, and all that they may have replaced. */
   private List<NodeConfig> listNodes(Role role) {
     List<NodeConfig> nodes = new ArrayList<>();
     for (NodeId id : NodeId.getGroup(role)) {

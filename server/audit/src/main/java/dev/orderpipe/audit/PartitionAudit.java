@@ -62,8 +62,8 @@ final class PartitionAudit {
     try (WorkDirectory work = new WorkDirectory()) {
       LoggedDigests digests =
           new LoggedDigests(work.createDisks(files.listClosedLogs()), this::printLine);
-      try (RecordCursor cursor =
-          new RecordCursor(
+      try (AuditCursor cursor =
+          new AuditCursor(
               isArchived -> linkNewRecordFiles(work, isArchived),
               digests,
               query.selectUnprovedFiles(),
@@ -148,7 +148,7 @@ final class PartitionAudit {
   }
 
   /** Treats pre-upgrade rows before a gap like those of a sequencer's own record files. */
-  private void provePreUpgradeRows(WorkDirectory work, ReplayedLog log, RecordCursor cursor)
+  private void provePreUpgradeRows(WorkDirectory work, ReplayedLog log, AuditCursor cursor)
       throws IOException {
     HistorySelection record = cursor.findSelection().orElse(null);
     if (record == null) {

@@ -24,7 +24,7 @@ final class StoppedLogs {
     for (NodeConfig node : files.listStoppedSequencers()) {
       try {
         tails.put(node, LogTail.readTail(work.createDisk(files.listSegments(node))));
-        if (files.isCurrentOccupant(node)) {
+        if (files.isCurrentInstance(node)) {
           long baseIndex = LogAudit.readBaseIndex(work.createDisk(files.listLogBaseFiles(node)));
           highestBaseIndex = Math.max(highestBaseIndex, baseIndex);
         }
@@ -51,7 +51,7 @@ final class StoppedLogs {
   PartitionEnd findEnd(long recordedIndex) {
     List<LogTail> current =
         tails.entrySet().stream()
-            .filter(tail -> files.isCurrentOccupant(tail.getKey()))
+            .filter(tail -> files.isCurrentInstance(tail.getKey()))
             .map(Map.Entry::getValue)
             .toList();
     long sequence = current.stream().mapToLong(LogTail::getLastEventSequence).max().orElse(0);

@@ -19,8 +19,8 @@ import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.Placement;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.recorder.store.RecordAppender;
-import dev.orderpipe.recorder.store.RecordStore;
+import dev.orderpipe.recorder.store.AuditAppender;
+import dev.orderpipe.recorder.store.AuditStore;
 import dev.orderpipe.subscriber.FeedEvent;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.support.FileTrees;
@@ -278,8 +278,8 @@ class ArchivedHistoryTest {
       }
     }
     try (FileDisk disk = new FileDisk(Files.createDirectories(target))) {
-      RecordAppender appender =
-          new RecordAppender(RecordStore.open(disk, Long.MAX_VALUE), Long.MAX_VALUE);
+      AuditAppender appender =
+          new AuditAppender(AuditStore.open(disk, Long.MAX_VALUE), Long.MAX_VALUE);
       appender.appendBlock(entries);
       appender.completeFile();
     }

@@ -40,8 +40,8 @@ class ReplayedDayTest {
   private Optional<String> replayFrom(long firstSequence) throws IOException {
     Coverage coverage =
         new Coverage(new AuditRange(OptionalLong.of(3), OptionalLong.of(5), OptionalInt.of(DATE)));
-    try (RecordCursor cursor =
-        new RecordCursor(
+    try (AuditCursor cursor =
+        new AuditCursor(
             _ -> List.of(), new LoggedDigests(List.of(), _ -> {}), UnprovedFiles.OWN, _ -> {})) {
       EventMerger merger =
           new EventMerger(

@@ -4,7 +4,7 @@ import dev.orderpipe.audit.OfflineStage;
 import dev.orderpipe.control.state.RestorePoint;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterDirectory;
-import dev.orderpipe.recorder.store.RecordStore;
+import dev.orderpipe.recorder.store.AuditStore;
 import dev.orderpipe.replica.snapshot.SnapshotCopies;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.GatewayLock;
@@ -42,7 +42,7 @@ public final class Backup {
     }
   }
 
-  private record Copy(RestorePoint point, RecordUpdater.Result record) {}
+  private record Copy(RestorePoint point, AuditUpdater.Result record) {}
 
   private Backup(Cluster cluster, ClusterDirectory directory, Consumer<String> report) {
     this.cluster = cluster;
@@ -129,7 +129,7 @@ public final class Backup {
     try (LivePartition source = new LivePartition(cluster, partition);
         PartitionBackup target =
             new PartitionBackup(directory.path(), partition, getMapVersion())) {
-      RecordUpdater updater = new RecordUpdater(target.getDisk(Role.SEQUENCER), source.getRecord());
+      AuditUpdater updater = new AuditUpdater(target.getDisk(Role.SEQUENCER), source.getRecord());
       Copy copy =
           source.copyCheckpoint(
               requiredSequence, point -> copyCheckpoint(point, source, target, updater));
@@ -141,7 +141,7 @@ public final class Backup {
   }
 
   private Copy copyCheckpoint(
-      RestorePoint point, LivePartition source, PartitionBackup target, RecordUpdater updater)
+      RestorePoint point, LivePartition source, PartitionBackup target, AuditUpdater updater)
       throws IOException {
     if (point.getSplits().getMapVersion() > getMapVersion()) {
       throw new UnknownSplitException(point.getSplits().getMapVersion());
@@ -149,7 +149,7 @@ public final class Backup {
     for (Role role : Role.STAGES) {
       source.fetchSnapshot(role, point, target.openSnapshots(role));
     }
-    RecordUpdater.Result record =
+    AuditUpdater.Result record =
         updater.updateRecord(point.getSequence(), point.getCheckpoint().logDigest());
     boolean isIntact = true;
     for (Role role : Role.STAGES) {
@@ -167,10 +167,10 @@ public final class Backup {
   }
 
   /** The source may be the damaged one, so only an insufficient pre-upgrade copy is replaced. */
-  private Optional<String> describeRequiredGap(int partition, Copy copy, RecordStore record)
+  private Optional<String> describeRequiredGap(int partition, Copy copy, AuditStore record)
       throws IOException {
     Cluster backup = new Cluster(directory, cluster.config());
-    RecordChain chain = copy.record().chain();
+    AuditChain chain = copy.record().chain();
     Optional<String> gap =
         RequiredDays.describeGap(copy.point(), chain, record.getDisk(), backup, partition);
     return gap.isPresent()
@@ -184,8 +184,8 @@ public final class Backup {
         : gap;
   }
 
-  private void recordOmissions(int partition, Copy copy, RecordStore record) throws IOException {
-    for (RecordStore.Gap gap : copy.record().gaps()) {
+  private void recordOmissions(int partition, Copy copy, AuditStore record) throws IOException {
+    for (AuditStore.Gap gap : copy.record().gaps()) {
       if (gap.firstSequence() > 1) {
         report.accept(
             "Partition %d: neither the backup nor the sequencers have sequence numbers %d to %d."

@@ -11,7 +11,7 @@ import dev.orderpipe.protocol.TradingDays;
  */
 public record BackupSummary(
     int partition, int tradingDay, long firstAuditSequence, long lastSequence) {
-  static BackupSummary create(int partition, RestorePoint point, RecordChain chain) {
+  static BackupSummary create(int partition, RestorePoint point, AuditChain chain) {
     return new BackupSummary(
         partition, point.getTradingDay(), chain.getFirstSequence(), point.getSequence());
   }

@@ -1,7 +1,7 @@
 package dev.orderpipe.backup;
 
 import dev.orderpipe.io.Disk;
-import dev.orderpipe.recorder.store.RecordFile;
+import dev.orderpipe.recorder.store.AuditFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,9 +15,9 @@ import org.slf4j.LoggerFactory;
 final class ChainVerifier {
   private static final Logger LOG = LoggerFactory.getLogger(ChainVerifier.class);
 
-  private record Prefix(RecordFile file, long lastSequence) {}
+  private record Prefix(AuditFile file, long lastSequence) {}
 
-  private final Map<Prefix, RecordPart> verifiedParts = new HashMap<>();
+  private final Map<Prefix, AuditFilePrefix> verifiedParts = new HashMap<>();
   private final Disk disk;
 
   ChainVerifier(Disk disk) {
@@ -30,52 +30,52 @@ final class ChainVerifier {
    *
    * @param files sorted by their first sequence numbers
    */
-  RecordChain verifyChain(List<RecordFile> files, long lastSequence, long lastDigest, long minBytes)
+  AuditChain verifyChain(List<AuditFile> files, long lastSequence, long lastDigest, long minBytes)
       throws IOException {
-    List<RecordPart> parts = new ArrayList<>();
+    List<AuditFilePrefix> parts = new ArrayList<>();
     long endSequence = lastSequence;
     long chainBytes = 0;
-    for (RecordFile file : files.reversed()) {
+    for (AuditFile file : files.reversed()) {
       if (file.firstSequence() > endSequence) {
         continue;
       }
       if (file.lastSequence() < endSequence) {
         break;
       }
-      RecordPart part;
+      AuditFilePrefix part;
       try {
         part = verifyPart(new Prefix(file, endSequence));
       } catch (IOException e) {
         LOG.warn("The backup's file {} is corrupt: {}", file.name(), e.getMessage());
-        return new RecordChain(
-            parts, lastSequence, new RecordChain.Defect(file, /* isCorrupt= */ true));
+        return new AuditChain(
+            parts, lastSequence, new AuditChain.Defect(file, /* isCorrupt= */ true));
       }
       if (part == null || !isPredecessor(part, parts, lastDigest)) {
-        return new RecordChain(
-            parts, lastSequence, new RecordChain.Defect(file, /* isCorrupt= */ false));
+        return new AuditChain(
+            parts, lastSequence, new AuditChain.Defect(file, /* isCorrupt= */ false));
       }
       parts.addFirst(part);
       chainBytes += part.file().length();
-      if (chainBytes > minBytes && RecordChain.countDayChanges(parts) >= RequiredDays.COUNT) {
+      if (chainBytes > minBytes && AuditChain.countDayChanges(parts) >= RequiredDays.COUNT) {
         break;
       }
       endSequence = file.firstSequence() - 1;
     }
-    return new RecordChain(parts, lastSequence, null);
+    return new AuditChain(parts, lastSequence, null);
   }
 
-  private boolean isPredecessor(RecordPart part, List<RecordPart> successors, long lastDigest)
-      throws IOException {
+  private boolean isPredecessor(
+      AuditFilePrefix part, List<AuditFilePrefix> successors, long lastDigest) throws IOException {
     long digest = part.file().lastDigest();
     return successors.isEmpty()
         ? digest == lastDigest
         : successors.getFirst().isSuccessorOf(disk, digest);
   }
 
-  private @Nullable RecordPart verifyPart(Prefix prefix) throws IOException {
-    RecordPart part = verifiedParts.get(prefix);
+  private @Nullable AuditFilePrefix verifyPart(Prefix prefix) throws IOException {
+    AuditFilePrefix part = verifiedParts.get(prefix);
     if (part == null) {
-      part = RecordPart.verifyFile(disk, prefix.file(), prefix.lastSequence());
+      part = AuditFilePrefix.verifyFile(disk, prefix.file(), prefix.lastSequence());
       if (part != null) {
         verifiedParts.put(prefix, part);
       }

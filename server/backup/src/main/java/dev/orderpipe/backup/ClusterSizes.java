@@ -12,7 +12,7 @@ final class ClusterSizes {
   private long accountCount;
   private int gatewayCount;
 
-  void addPartition(RestorePoint point, RecordChain chain) {
+  void addPartition(RestorePoint point, AuditChain chain) {
     accountCount = Math.max(accountCount, point.getAccountCount());
     gatewayCount =
         Math.max(gatewayCount, Math.max(point.getHighestGatewayId(), chain.getGatewayCount()));

@@ -11,8 +11,8 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.KeyFiles;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.protocol.slot.Assignment;
-import dev.orderpipe.protocol.slot.SlotTable;
+import dev.orderpipe.protocol.replicaIndex.Assignment;
+import dev.orderpipe.protocol.replicaIndex.SlotTable;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.protocol.transport.TransportSettings;
 import dev.orderpipe.replica.snapshot.CheckpointId;
@@ -47,7 +47,7 @@ final class LivePartition implements AutoCloseable {
 
   private final SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE);
   private final Transport transport;
-  private final RecordSource record;
+  private final AuditSource record;
   private final Cluster cluster;
   private final int partition;
 
@@ -74,7 +74,7 @@ final class LivePartition implements AutoCloseable {
             keys.readNodeKey());
     sequencers = listLeaderLast(status);
     record =
-        new LiveRecord(
+        new LiveAuditSource(
             sequencers,
             new FeedClient(environment, settings, keys.readNodeKey()),
             transport.getSlotChannel(),
@@ -223,7 +223,7 @@ final class LivePartition implements AutoCloseable {
       try {
         SnapshotCopies.fetchSnapshot(
             transport.getBulkTransport(),
-            NodeId.of(role, sequencers.get(index).slot()),
+            NodeId.of(role, sequencers.get(index).replicaIndex()),
             checkpoint,
             target,
             pacer::pauseAfterChunk);
@@ -237,7 +237,7 @@ final class LivePartition implements AutoCloseable {
     }
   }
 
-  RecordSource getRecord() {
+  AuditSource getRecord() {
     return record;
   }
 

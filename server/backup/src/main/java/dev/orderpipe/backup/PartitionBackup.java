@@ -90,7 +90,7 @@ final class PartitionBackup implements Closeable {
    * Fails if the saved state is not part of the history of {@code source}. Returns its sequence
    * number, or 0 if there is none that a restore could read.
    */
-  long checkHistory(RecordSource source) throws IOException {
+  long checkHistory(AuditSource source) throws IOException {
     RestorePoint point;
     try {
       point = readRestorePoint();

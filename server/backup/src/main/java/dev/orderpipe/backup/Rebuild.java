@@ -12,7 +12,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.recorder.store.RecordStore;
+import dev.orderpipe.recorder.store.AuditStore;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.Ports;
 import dev.orderpipe.supervisor.process.BackgroundStopper;
@@ -70,7 +70,7 @@ public final class Rebuild {
       for (Role role : Role.STAGES) {
         stages.addStage(role, backup.getDisk(role), OfflineStage.getCheckpointId(start, role));
       }
-      RecordUpdater updater = new RecordUpdater(backup.getDisk(Role.SEQUENCER), live.getRecord());
+      AuditUpdater updater = new AuditUpdater(backup.getDisk(Role.SEQUENCER), live.getRecord());
       end =
           live.copyCheckpoint(
               startSequence,
@@ -113,7 +113,7 @@ public final class Rebuild {
           stages.addStage(roles.get(i), start.get(i).disk(), start.get(i).checkpoint());
         }
         writeCheckpoint(
-            stages, live, RecordStore.open(work.createDisk(List.of()), Long.MAX_VALUE), end);
+            stages, live, AuditStore.open(work.createDisk(List.of()), Long.MAX_VALUE), end);
       }
       return installSnapshot(start.getLast().disk(), end);
     }
@@ -136,7 +136,7 @@ public final class Rebuild {
   }
 
   private static void writeCheckpoint(
-      OfflinePipeline stages, LivePartition live, RecordStore record, RestorePoint end)
+      OfflinePipeline stages, LivePartition live, AuditStore record, RestorePoint end)
       throws IOException {
     if (stages.isAt(end.getCheckpoint())) {
       return;
@@ -149,7 +149,7 @@ public final class Rebuild {
               .fetchRecord(record, stages.getPosition().sequence() + 1, end.getSequence());
           return record.getLastSequence() >= end.getSequence();
         });
-    RecordReplay.advanceStages(stages, record, end);
+    AuditReplay.advanceStages(stages, record, end);
     stages.writeSnapshots();
   }
 

@@ -20,7 +20,7 @@ final class RequiredDays {
    * @param backup its pre-upgrade directories may supply the rows before {@code chain}
    */
   static Optional<String> describeGap(
-      RestorePoint point, RecordChain chain, Disk record, Cluster backup, int partition)
+      RestorePoint point, AuditChain chain, Disk record, Cluster backup, int partition)
       throws IOException {
     // A child's earlier rows are in the record of its parent.
     if (chain.coversRequiredDays()
@@ -32,7 +32,7 @@ final class RequiredDays {
     PreUpgradeRows rows =
         PreUpgradeRows.replayThrough(backup, partition, lastSequence).orElse(null);
     if (rows != null && precedesChain(rows, point, chain, record)) {
-      int dayChangeCount = rows.getCloseCount() + RecordChain.countDayChanges(chain.parts());
+      int dayChangeCount = rows.getCloseCount() + AuditChain.countDayChanges(chain.parts());
       return rows.getFirstSequence() == 1 || dayChangeCount >= COUNT
           ? Optional.empty()
           : Optional.of(
@@ -42,11 +42,11 @@ final class RequiredDays {
   }
 
   /** Describes what {@code chain} alone lacks of those days, if anything. */
-  static Optional<String> describeGap(RecordChain chain) {
+  static Optional<String> describeGap(AuditChain chain) {
     if (chain.coversRequiredDays()) {
       return Optional.empty();
     }
-    RecordChain.Defect defect = chain.defect();
+    AuditChain.Defect defect = chain.defect();
     String cause =
         defect == null
             ? "missing"
@@ -58,7 +58,7 @@ final class RequiredDays {
   }
 
   private static boolean precedesChain(
-      PreUpgradeRows rows, RestorePoint point, RecordChain chain, Disk record) throws IOException {
+      PreUpgradeRows rows, RestorePoint point, AuditChain chain, Disk record) throws IOException {
     return chain.parts().isEmpty()
         ? rows.getLastDigest() == point.getCheckpoint().logDigest()
         : chain.parts().getFirst().isSuccessorOf(record, rows.getLastDigest());

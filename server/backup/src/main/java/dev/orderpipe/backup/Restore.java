@@ -12,8 +12,8 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
-import dev.orderpipe.recorder.store.RecordFile;
-import dev.orderpipe.recorder.store.RecordFileReader;
+import dev.orderpipe.recorder.store.AuditFile;
+import dev.orderpipe.recorder.store.AuditFileReader;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.storage.PreUpgradeFiles;
 import dev.orderpipe.supervisor.support.CommandException;
@@ -131,7 +131,7 @@ public final class Restore {
     try (PartitionBackup source = new PartitionBackup(backup.path(), partition)) {
       RestorePoint point = source.readRestorePoint();
       Disk record = source.linkFiles(Role.SEQUENCER, work);
-      RecordChain chain =
+      AuditChain chain =
           verifyRecord(
               record, point, source.readFirstRetainedSequence(), cluster.config(), partition);
       for (NodeId id : NodeId.ALL) {
@@ -151,14 +151,14 @@ public final class Restore {
   }
 
   /** Rows before a gap may be those of another history, so the result ends there. */
-  private RecordChain verifyRecord(
+  private AuditChain verifyRecord(
       Disk record,
       RestorePoint point,
       long firstRetainedSequence,
       ClusterConfig config,
       int partition)
       throws IOException {
-    List<RecordFile> files = describeFiles(record);
+    List<AuditFile> files = describeFiles(record);
     // A slow or failing archive makes the sequencers retain more than the configured size.
     long retainedBytes =
         files.stream()
@@ -166,9 +166,9 @@ public final class Restore {
                 file ->
                     file.lastSequence() >= firstRetainedSequence
                         && file.firstSequence() <= point.getSequence())
-            .mapToLong(RecordFile::length)
+            .mapToLong(AuditFile::length)
             .sum();
-    RecordChain chain =
+    AuditChain chain =
         new ChainVerifier(record)
             .verifyChain(
                 files,
@@ -196,10 +196,10 @@ public final class Restore {
   }
 
   /** An unreadable file is a gap, which matters only within the required days. */
-  private static List<RecordFile> describeFiles(Disk record) throws IOException {
-    List<RecordFile> files = new ArrayList<>();
-    for (String name : record.listFiles().stream().filter(RecordFile::isRecordFile).toList()) {
-      try (RecordFileReader reader = new RecordFileReader(record, name)) {
+  private static List<AuditFile> describeFiles(Disk record) throws IOException {
+    List<AuditFile> files = new ArrayList<>();
+    for (String name : record.listFiles().stream().filter(AuditFile::isRecordFile).toList()) {
+      try (AuditFileReader reader = new AuditFileReader(record, name)) {
         Optional.ofNullable(reader.describeFile()).ifPresent(files::add);
       } catch (IOException e) {
         LOG.warn("Cannot read the backup's file {}: {}", name, e.getMessage());
@@ -209,13 +209,13 @@ public final class Restore {
   }
 
   private void restoreSequencer(
-      RestorePoint point, byte[] state, Disk record, RecordChain chain, Path dataDirectory)
+      RestorePoint point, byte[] state, Disk record, AuditChain chain, Path dataDirectory)
       throws IOException {
     StableCheckpoint checkpoint = point.getCheckpoint();
     try (FileDisk disk = new FileDisk(dataDirectory)) {
       PreUpgradeFiles.markUpgraded(dataDirectory);
       LogDisks.formatAfter(disk, new Snapshot(checkpoint.index(), checkpoint.logDigest(), state));
-      for (RecordPart part : chain.parts()) {
+      for (AuditFilePrefix part : chain.parts()) {
         part.copyFile(record, disk);
       }
       disk.syncDirectory();

@@ -173,7 +173,7 @@ class RestoreTest {
   @Test
   void refusesToUpdateTheBackupOfAnotherHistory() throws IOException {
     try (PartitionBackup backup = new PartitionBackup(whole, 0)) {
-      assertThatThrownBy(() -> backup.checkHistory(new FakeRecordSource(/* forkSequence= */ 1)))
+      assertThatThrownBy(() -> backup.checkHistory(new FakeAuditSource(/* forkSequence= */ 1)))
           .hasMessageContaining("history that the cluster has abandoned");
     }
   }

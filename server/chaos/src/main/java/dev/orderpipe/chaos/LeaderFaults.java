@@ -56,7 +56,7 @@ final class LeaderFaults {
    * the failover it stops the other sequencers too, and compares the stamps on the three disks.
    */
   static void killLeaderAfterPartialDelivery(ScenarioContext context) throws IOException {
-    FaultInjector faults = context.getFaults();
+    LiveFaultInjector faults = context.getFaults();
     NodeConfig leader = context.awaitLeader();
     List<NodeConfig> followers = context.getPeers(leader);
     List<FaultSwitches> isolated =

@@ -43,8 +43,8 @@ final class ScenarioContext {
     monitor = new StatusMonitor(cluster);
   }
 
-  FaultInjector getFaults() {
-    return new FaultInjector(cluster);
+  LiveFaultInjector getFaults() {
+    return new LiveFaultInjector(cluster);
   }
 
   Cluster getCluster() {
@@ -82,8 +82,8 @@ final class ScenarioContext {
     return getMachine(random.nextInt(NodeId.GROUP_SIZE));
   }
 
-  List<NodeConfig> getMachine(int slot) {
-    return Role.ALL.stream().map(role -> getNode(NodeId.of(role, slot))).toList();
+  List<NodeConfig> getMachine(int replicaIndex) {
+    return Role.ALL.stream().map(role -> getNode(NodeId.of(role, replicaIndex))).toList();
   }
 
   List<NodeConfig> getPeers(NodeConfig node) {

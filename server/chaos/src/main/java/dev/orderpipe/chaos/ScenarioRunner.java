@@ -43,7 +43,7 @@ public final class ScenarioRunner implements AutoCloseable {
    *
    * @param seed selects the requests and the nodes. Each call needs another.
    */
-  public ScenarioResult runScenario(Scenario scenario, long seed) throws IOException {
+  public ScenarioResult runScenario(ChaosScenario scenario, long seed) throws IOException {
     LoadPlan plan = createPlan(scenario, seed);
     ClusterDirectory directory = cluster.getCluster().directory();
     LoadScope scope = SpareGateway.createLoadScope(cluster.getCluster().config(), plan);
@@ -68,7 +68,7 @@ public final class ScenarioRunner implements AutoCloseable {
     cluster.close();
   }
 
-  private ScenarioResult executeScript(Scenario scenario, ScenarioContext context)
+  private ScenarioResult executeScript(ChaosScenario scenario, ScenarioContext context)
       throws IOException {
     context.getLoad().awaitWarmUp();
     NodeStatus before = getSequencerStatus(context.awaitHealthy());
@@ -93,7 +93,7 @@ public final class ScenarioRunner implements AutoCloseable {
     return new ScenarioResult(scenario.getName(), figures, ejections, load, timeViolations);
   }
 
-  private LoadPlan createPlan(Scenario scenario, long seed) {
+  private LoadPlan createPlan(ChaosScenario scenario, long seed) {
     Duration limit =
         ScenarioContext.REACTION_TIMEOUT
             .plus(settings.faultDuration())

@@ -20,7 +20,7 @@ final class StatusMonitor {
     }
   }
 
-  private final DigestChecker digests = new DigestChecker();
+  private final LiveDigestChecker digests = new LiveDigestChecker();
   private final List<Ejection> ejections = new ArrayList<>();
   private final TemporaryCluster cluster;
   private List<Ejection> currentEjections = List.of();

@@ -62,7 +62,7 @@ final class TimingFaults {
   private static void setMachineTiming(
       ScenarioContext context, NodeConfig sequencer, FaultSwitches.Timing fault, Duration duration)
       throws IOException {
-    for (NodeConfig node : context.getMachine(sequencer.id().slot())) {
+    for (NodeConfig node : context.getMachine(sequencer.id().replicaIndex())) {
       context.getFaults().getSwitches(node).setTiming(fault, duration);
     }
   }

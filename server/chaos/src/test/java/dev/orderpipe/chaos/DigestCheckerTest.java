@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class DigestCheckerTest {
-  private final DigestChecker checker = new DigestChecker();
+  private final LiveDigestChecker checker = new LiveDigestChecker();
 
   @Test
   void failsOnlyForDifferentDigestsOfOneGroupAtOneSequenceNumber() {

@@ -53,7 +53,7 @@ final class ClassArchiveTraining {
   }
 
   private static boolean joinsLate(NodeConfig node) {
-    return node.id().role() != Role.SEQUENCER && node.id().slot() == 0;
+    return node.id().role() != Role.SEQUENCER && node.id().replicaIndex() == 0;
   }
 
   private static void startNodes(Cluster cluster, Predicate<NodeConfig> filter) {

@@ -38,7 +38,7 @@ final class OrderStagePreloader implements StagePreloader {
     }
     return files ->
         OrderStateMachine.load(environment, store, this::loadIndex, files)
-            .createStage(context.transport(), context.self().slot());
+            .createStage(context.transport(), context.self().replicaIndex());
   }
 
   private RequestIndex loadIndex(List<StoredFile> files) throws IOException {

@@ -42,7 +42,12 @@ record ServiceFactory(
   private NodeService createSequencer() throws IOException {
     LogMember log =
         LogMember.open(
-            self.slot(), settings.log(), environment, transport, disks.data(), disks.proof());
+            self.replicaIndex(),
+            settings.log(),
+            environment,
+            transport,
+            disks.data(),
+            disks.proof());
     Recorder recorder = new Recorder(createRecorderContext(), log);
     SequencerService sequencer =
         new SequencerService(

@@ -6,7 +6,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.Placement;
-import dev.orderpipe.protocol.slot.SlotTable;
+import dev.orderpipe.protocol.replicaIndex.SlotTable;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -22,7 +22,7 @@ class AuditBudgetTest {
 
     for (int partition = 0; partition < 2; partition++) {
       NodeId sequencer = NodeId.of(Role.SEQUENCER, 0);
-      InetSocketAddress address = cluster.refill().getSlotAddress(spare, partition, sequencer);
+      InetSocketAddress address = cluster.replacement().getSlotAddress(spare, partition, sequencer);
       cluster =
           cluster.withSlotTable(partition, SlotTable.INITIAL.withReplacement(sequencer, address));
 

@@ -31,8 +31,8 @@ public final class CheckpointWarmUp implements Agent {
   public static void takeScratchCheckpoint(Role stage) throws IOException {
     try (SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE)) {
       SnapshotStore store = new SnapshotStore(new MemoryDisk());
-      store.getFileStore().getTurns().assignSlot(0, environment.getClock());
-      store.getFileStore().getTurns().setDelaysWrites(true);
+      store.getFileStore().getScheduler().assignReplicaIndex(0, environment.getClock());
+      store.getFileStore().getScheduler().setDelaysWrites(true);
       try (StateMachine machine = createMachine(stage, environment, store.getFileStore())) {
         takeCheckpoint(environment, store, machine);
       }

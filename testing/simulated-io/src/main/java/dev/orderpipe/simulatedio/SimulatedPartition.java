@@ -42,7 +42,7 @@ public final class SimulatedPartition {
             .map(
                 node ->
                     new InetSocketAddress(
-                        InetAddress.ofLiteral("127.0.0." + (1 + node.slot() % hostCount)),
+                        InetAddress.ofLiteral("127.0.0." + (1 + node.replicaIndex() % hostCount)),
                         FIRST_PORT + node.index()))
             .toList();
     settings =

@@ -42,10 +42,11 @@ record BrokenChainsScenario() implements Scenario {
     simulation.runFor(SingleFaultScenario.WARM_UP);
     cluster.getProber().getDelayChecker().setLimit(SingleFaultScenario.NO_PAUSE_LIMIT);
 
-    List<Role> stagesBySlot = new ArrayList<>(Role.STAGES);
-    Collections.shuffle(stagesBySlot, random);
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      SimulatedNode replica = cluster.getGroup(0, stagesBySlot.get(slot)).get(slot);
+    List<Role> stagesByReplica = new ArrayList<>(Role.STAGES);
+    Collections.shuffle(stagesByReplica, random);
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      SimulatedNode replica =
+          cluster.getGroup(0, stagesByReplica.get(replicaIndex)).get(replicaIndex);
       LOG.info("FAULT {}", replica);
       switch (random.nextInt(3)) {
         case 0 -> replica.crash();

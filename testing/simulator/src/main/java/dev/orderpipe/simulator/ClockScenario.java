@@ -86,8 +86,8 @@ final class ClockScenario implements Scenario {
     setClocks(members, Duration.ZERO);
     expectCalendar(cluster, /* currentDays= */ 0, /* latestDays= */ 0, /* endOfDayCount= */ 1);
 
-    for (int slot = 0; slot < members.size(); slot++) {
-      setClocks(List.of(members.get(slot)), Duration.ofHours(9 + slot));
+    for (int replicaIndex = 0; replicaIndex < members.size(); replicaIndex++) {
+      setClocks(List.of(members.get(replicaIndex)), Duration.ofHours(9 + replicaIndex));
     }
     expectCalendar(cluster, /* currentDays= */ 0, /* latestDays= */ 1, /* endOfDayCount= */ 1);
     setClocks(members, Duration.ofHours(9));

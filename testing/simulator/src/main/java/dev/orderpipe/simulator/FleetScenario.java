@@ -30,7 +30,7 @@ record FleetScenario(int partitionCount) implements Scenario {
   private static final int NODES_PER_HOST = 4;
   private static final int SPARE_COUNT = 15;
   private static final int DEAD_HOST_COUNT = 3;
-  private static final Duration REFILL_DELAY = Duration.ofMillis(300);
+  private static final Duration REPLACEMENT_DELAY = Duration.ofMillis(300);
 
   FleetScenario {
     Ranges.checkRange("partitionCount", partitionCount, DEAD_HOST_COUNT, MAX_PARTITION_COUNT);
@@ -41,7 +41,7 @@ record FleetScenario(int partitionCount) implements Scenario {
     LoadPlan plan = Scenario.drawLoadPlan(simulation.createRandom(), 300);
     ClusterSpec spec =
         ClusterSpec.createDefault(partitionCount, partitionCount * NodeId.COUNT / NODES_PER_HOST)
-            .withSpares(SPARE_COUNT, REFILL_DELAY)
+            .withSpares(SPARE_COUNT, REPLACEMENT_DELAY)
             .withDomains()
             .withTinySettings(simulation.createRandom());
     return new SimulatedCluster(simulation, spec, GatewaySettings.DEFAULT, plan);
@@ -52,7 +52,7 @@ record FleetScenario(int partitionCount) implements Scenario {
     RandomGenerator random = cluster.getSimulation().createRandom();
     ProgressChecker progress = new ProgressChecker(cluster);
     progress.awaitFullMembership();
-    FailureDomains domains = cluster.getConfig().refill().domains();
+    FailureDomains domains = cluster.getConfig().replacement().domains();
     InetAddress member = Draws.drawElement(random, cluster.getHosts()).getAddress();
     List<SimulatedHost> hosts = new ArrayList<>(cluster.getHosts());
     hosts.removeIf(host -> !domains.canFailTogether(member, host.getAddress()));

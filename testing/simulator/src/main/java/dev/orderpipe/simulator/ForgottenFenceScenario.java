@@ -1,8 +1,8 @@
 package dev.orderpipe.simulator;
 
 import dev.orderpipe.client.GatewaySettings;
-import dev.orderpipe.node.slot.ReplaceClient;
-import dev.orderpipe.protocol.slot.SlotDatagram;
+import dev.orderpipe.node.replicaIndex.ReplaceClient;
+import dev.orderpipe.protocol.replicaIndex.SlotDatagram;
 import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedNetwork;
 import dev.orderpipe.simulatedio.Simulation;
@@ -20,7 +20,7 @@ import java.util.List;
 
 /**
  * A sequencer loses its slot table with its disk, and then reaches only a deposed leader and a
- * replaced occupant. If it recovered from those two, it would overwrite the entries of a later
+ * replaced instance. If it recovered from those two, it would overwrite the entries of a later
  * view.
  */
 record ForgottenFenceScenario() implements Scenario {
@@ -79,6 +79,6 @@ record ForgottenFenceScenario() implements Scenario {
         SimulatedReplaceCommand.start(cluster, node, cluster.getSpares().getFirst()).client();
     progress.awaitCondition(node + " is replaced", client::isFinished, MOVE_TIMEOUT);
     progress.awaitFullMembership();
-    return cluster.getGroup(node).get(node.getConfig().id().slot());
+    return cluster.getGroup(node).get(node.getConfig().id().replicaIndex());
   }
 }

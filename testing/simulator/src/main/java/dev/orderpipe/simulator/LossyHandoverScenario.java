@@ -40,7 +40,7 @@ final class LossyHandoverScenario implements Scenario {
       simulation.runFor(Duration.ofMillis(1500));
       SimulatedNode leader = cluster.findLeader(0).orElseThrow();
       SimulatedNode successor =
-          cluster.getGroup(leader).get(leader.getConfig().id().getPeer(0).slot());
+          cluster.getGroup(leader).get(leader.getConfig().id().getPeer(0).replicaIndex());
       Duration delay = Duration.ofMillis(random.nextInt(6, 10));
       network.setOutboundDelay(leader.getName(), delay, delay);
       simulation.runFor(LOSS_DELAY);

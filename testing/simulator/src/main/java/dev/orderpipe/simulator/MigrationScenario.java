@@ -1,7 +1,7 @@
 package dev.orderpipe.simulator;
 
 import dev.orderpipe.client.GatewaySettings;
-import dev.orderpipe.node.slot.ReplaceClient;
+import dev.orderpipe.node.replicaIndex.ReplaceClient;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.cluster.ClusterSpec;
@@ -43,7 +43,7 @@ record MigrationScenario() implements Scenario {
     List<SimulatedNode> nodes = new ArrayList<>(cluster.getNodes());
     Collections.shuffle(nodes, cluster.getSimulation().createRandom());
     for (SimulatedNode node : nodes) {
-      SimulatedHost spare = cluster.getSpares().get(node.getConfig().id().slot());
+      SimulatedHost spare = cluster.getSpares().get(node.getConfig().id().replicaIndex());
       ReplaceClient client = SimulatedReplaceCommand.start(cluster, node, spare).client();
       progress.awaitCondition(
           node + " is replaced", () -> client.isFinished() && node.isFenced(), MOVE_TIMEOUT);

@@ -31,8 +31,8 @@ record OverlappingFaultsScenario(Consumer<SimulatedCluster> schedule, int spareC
             .withRequestTimeout(Duration.ofMillis(Draws.drawLogUniform(random, 50, 10_000)))
             .withQueueCapacity(Draws.drawLogUniform(random, 16, 10_000));
     LoadPlan plan = Scenario.drawLoadPlan(random, Draws.drawLogUniform(random, 50, 1000));
-    Duration refillDelay = Duration.ofMillis(Draws.drawLogUniform(random, 1, 500));
-    ClusterSpec spec = ClusterSpec.drawTiny(random).withSpares(spareCount, refillDelay);
+    Duration replacementDelay = Duration.ofMillis(Draws.drawLogUniform(random, 1, 500));
+    ClusterSpec spec = ClusterSpec.drawTiny(random).withSpares(spareCount, replacementDelay);
     return new SimulatedCluster(
         simulation,
         random.nextInt(3) == 0 ? spec.withIdReuse(Draws.drawLogUniform(random, 50, 5000)) : spec,

@@ -78,7 +78,7 @@ record SlowMachineScenario(Kind kind) implements Scenario {
 
   private void startFault(SimulatedCluster cluster, SimulatedNode leader, RandomGenerator random) {
     SimulatedNetwork network = cluster.getSimulation().getNetwork();
-    List<SimulatedNode> machine = cluster.getMachine(leader.getConfig().id().slot());
+    List<SimulatedNode> machine = cluster.getMachine(leader.getConfig().id().replicaIndex());
     Duration delay = Duration.ofMillis(Draws.drawLogUniform(random, 4, 41));
     switch (kind) {
       case DELAY -> machine.forEach(node -> network.setOutboundDelay(node.getName(), delay, delay));

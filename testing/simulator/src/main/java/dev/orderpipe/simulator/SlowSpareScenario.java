@@ -13,9 +13,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.function.Supplier;
 
-/** A replica's slot is refilled on a spare that cannot keep up, and must move to the other one. */
+/** A replica's slot is replaced on a spare that cannot keep up, and must move to the other one. */
 final class SlowSpareScenario implements Scenario {
-  private static final Duration REFILL_DELAY = Duration.ofSeconds(1);
+  private static final Duration REPLACEMENT_DELAY = Duration.ofSeconds(1);
   private static final Duration MOVE_LIMIT = Duration.ofSeconds(45);
 
   /** Above the ejection timeout. The reports still arrive regularly, so the node is not silent. */
@@ -25,7 +25,7 @@ final class SlowSpareScenario implements Scenario {
   public SimulatedCluster createCluster(Simulation simulation) throws IOException {
     return new SimulatedCluster(
         simulation,
-        ClusterSpec.createDefault().withSpares(2, REFILL_DELAY),
+        ClusterSpec.createDefault().withSpares(2, REPLACEMENT_DELAY),
         GatewaySettings.DEFAULT,
         Scenario.drawLoadPlan(simulation.createRandom(), /* rate= */ 50));
   }
@@ -33,19 +33,19 @@ final class SlowSpareScenario implements Scenario {
   @Override
   public void injectFaults(SimulatedCluster cluster) {
     Role stage = Draws.drawElement(cluster.getSimulation().createRandom(), Role.STAGES);
-    Supplier<SimulatedNode> occupant = () -> cluster.getGroup(0, stage).getFirst();
+    Supplier<SimulatedNode> instance = () -> cluster.getGroup(0, stage).getFirst();
     ProgressChecker progress = new ProgressChecker(cluster);
     progress.awaitFullMembership();
-    SimulatedNode original = occupant.get();
+    SimulatedNode original = instance.get();
     original.getProcess().pause();
     progress.awaitCondition(
-        "the slot moves", () -> occupant.get().getConfig().generation() == 1, MOVE_LIMIT);
+        "the slot moves", () -> instance.get().getConfig().generation() == 1, MOVE_LIMIT);
     original.getProcess().resume();
     SimulatedNetwork network = cluster.getSimulation().getNetwork();
-    network.setOutboundDelay(occupant.get().getName(), LAG, LAG);
+    network.setOutboundDelay(instance.get().getName(), LAG, LAG);
     cluster.getProber().getDelayChecker().setLimit(Duration.ofSeconds(1));
     progress.awaitCondition(
-        "the slot moves again", () -> occupant.get().getConfig().generation() == 2, MOVE_LIMIT);
+        "the slot moves again", () -> instance.get().getConfig().generation() == 2, MOVE_LIMIT);
     network.heal();
   }
 }

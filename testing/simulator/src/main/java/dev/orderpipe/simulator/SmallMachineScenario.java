@@ -35,7 +35,7 @@ record SmallMachineScenario() implements Scenario {
   private static final int FAILURE_COUNT = 2;
   private static final double LOSS_PROBABILITY = 0.01;
   private static final long MAX_DELAY_MS = 1000;
-  private static final Duration REFILL_DELAY = Duration.ofSeconds(1);
+  private static final Duration REPLACEMENT_DELAY = Duration.ofSeconds(1);
   private static final Duration MAX_OUTAGE = Duration.ofMillis(1200);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
   private static final NetworkConditions NETWORK =
@@ -46,7 +46,7 @@ record SmallMachineScenario() implements Scenario {
     RandomGenerator random = simulation.createRandom();
     ClusterSpec spec =
         ClusterSpec.createForSmallMachines(Draws.drawElement(random, GATEWAY_COUNTS))
-            .withSpares(FAILURE_COUNT, REFILL_DELAY);
+            .withSpares(FAILURE_COUNT, REPLACEMENT_DELAY);
     return new SimulatedCluster(
         simulation,
         spec,

@@ -49,7 +49,7 @@ final class SplitScenario implements Scenario {
     hasBroker = hasFaults && random.nextInt(3) == 0;
     ClusterConfig config =
         ClusterSpec.createDefault(hasStandby ? 1 : random.nextInt(1, 3), NodeId.GROUP_SIZE)
-            .withSpares(/* spareCount= */ 1, /* refillDelay= */ Duration.ofHours(1))
+            .withSpares(/* spareCount= */ 1, /* replacementDelay= */ Duration.ofHours(1))
             .config()
             .withEndOfDay(DateChangeScenario.SCHEDULE);
     List<NodeSettings> settings =

@@ -83,8 +83,8 @@ final class UpgradeScenario implements Scenario {
       if (fault == Fault.NONE) {
         cluster.getProber().getDelayChecker().setLimit(MAX_DELAY);
       }
-      for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-        restartMachine(slot, NEW_BUILD);
+      for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+        restartMachine(replicaIndex, NEW_BUILD);
       }
       int rollbackSlot = random.nextInt(NodeId.GROUP_SIZE);
       restartMachine(rollbackSlot, OLD_BUILD);
@@ -102,9 +102,9 @@ final class UpgradeScenario implements Scenario {
       expectReason("after", NextVersionMachine.NEW_REASON);
     }
 
-    private void restartMachine(int slot, NodeHooks build) {
-      List<SimulatedNode> nodes = cluster.getMachine(slot);
-      operator.handOverLeadership(cluster.getGroup(0, Role.SEQUENCER).get(slot));
+    private void restartMachine(int replicaIndex, NodeHooks build) {
+      List<SimulatedNode> nodes = cluster.getMachine(replicaIndex);
+      operator.handOverLeadership(cluster.getGroup(0, Role.SEQUENCER).get(replicaIndex));
       for (SimulatedNode node : nodes) {
         node.crash();
         node.installBuild(build);

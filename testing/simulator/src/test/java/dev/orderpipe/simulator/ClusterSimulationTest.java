@@ -42,7 +42,7 @@ class ClusterSimulationTest {
   @Test
   void sequencerWithAnOldDiskDoesNotRecoverFromAReplacedPeer() throws IOException {
     assertThat(new SeedRun(1).execute(new ForgottenFenceScenario()))
-        .containsEntry("simulator_fenced_occupants_total", 1L);
+        .containsEntry("simulator_fenced_instances_total", 1L);
   }
 
   @ParameterizedTest
@@ -116,7 +116,7 @@ class ClusterSimulationTest {
   @Test
   void movesASlotAgainThatDoesNotCatchUp() throws IOException {
     assertThat(new SeedRun(1).execute(new SlowSpareScenario()))
-        .containsEntry("simulator_fenced_occupants_total", 2L);
+        .containsEntry("simulator_fenced_instances_total", 2L);
   }
 
   @ParameterizedTest
@@ -130,15 +130,15 @@ class ClusterSimulationTest {
   @Test
   void movesEverySlotUnderLoad() throws IOException {
     assertThat(new SeedRun(1).execute(new MigrationScenario()))
-        .containsEntry("simulator_fenced_occupants_total", 12L);
+        .containsEntry("simulator_fenced_instances_total", 12L);
   }
 
   @Test
-  void refillsTheSlotsOfSeveralPartitionsEvenly() throws IOException {
+  void replacesTheNodesOfSeveralPartitionsEvenly() throws IOException {
     assertThat(
             new SeedRun(1)
                 .execute(new FleetScenario(/* partitionCount= */ 4))
-                .get("simulator_fenced_occupants_total"))
+                .get("simulator_fenced_instances_total"))
         .isPositive();
   }
 

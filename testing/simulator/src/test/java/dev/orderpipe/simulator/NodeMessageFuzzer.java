@@ -161,7 +161,7 @@ public final class NodeMessageFuzzer {
   }
 
   private SimulatedNode getNode(NodeId id) {
-    return cluster.getGroup(0, id.role()).get(id.slot());
+    return cluster.getGroup(0, id.role()).get(id.replicaIndex());
   }
 
   private Transport createTransport(NodeId id, DatagramSocket socket) {

@@ -36,11 +36,11 @@ class PacketLossSimulationTest {
     NodeId leader = getLeader();
     NodeId ejected = leader.getPeer(0);
     NodeId clean = leader.getPeer(1);
-    startOutboundLoss(ejected.slot());
+    startOutboundLoss(ejected.replicaIndex());
     progress.awaitCondition(
         ejected + " is ejected", () -> listEjectedNodes(cluster).contains(ejected), EJECTION_LIMIT);
 
-    startOutboundLoss(leader.slot());
+    startOutboundLoss(leader.replicaIndex());
     progress.awaitCondition(clean + " leads", () -> isLeader(clean), EJECTION_LIMIT);
 
     assertThat(simulation.runUntil(() -> !isLeader(clean), Duration.ofMillis(1500))).isFalse();
@@ -51,11 +51,11 @@ class PacketLossSimulationTest {
   void leaderWithOutboundLossHandsOverBesideAMachineWithInboundLoss() {
     NodeId leader = getLeader();
     NodeId receiver = leader.getPeer(0);
-    startLoss((_, receiverSlot) -> receiverSlot == receiver.slot());
+    startLoss((_, receiverReplicaIndex) -> receiverReplicaIndex == receiver.replicaIndex());
     awaitEjection(receiver);
     simulation.runFor(Duration.ofSeconds(2));
 
-    startOutboundLoss(leader.slot());
+    startOutboundLoss(leader.replicaIndex());
 
     progress.awaitCondition(
         "the clean member leads", () -> isLeader(leader.getPeer(1)), EJECTION_LIMIT);
@@ -76,7 +76,7 @@ class PacketLossSimulationTest {
 
   @Test
   void generalLossEjectsNobodyThroughTheRestartOfAMachine() {
-    List<SimulatedNode> machine = cluster.getMachine(getLeader().slot());
+    List<SimulatedNode> machine = cluster.getMachine(getLeader().replicaIndex());
     startLoss((_, _) -> true);
     assertNoEjectionForLoss(Duration.ofSeconds(3));
     machine.forEach(SimulatedNode::crash);
@@ -87,9 +87,9 @@ class PacketLossSimulationTest {
 
   @Test
   void idleClusterReadmitsAMachineWithinEightSeconds() {
-    int slot = getLeader().getPeer(0).slot();
-    startLoss((_, receiverSlot) -> receiverSlot == slot);
-    cluster.getMachine(slot).forEach(node -> awaitEjection(node.getConfig().id()));
+    int replicaIndex = getLeader().getPeer(0).replicaIndex();
+    startLoss((_, receiverReplicaIndex) -> receiverReplicaIndex == replicaIndex);
+    cluster.getMachine(replicaIndex).forEach(node -> awaitEjection(node.getConfig().id()));
     cluster.getLoad().stop();
     cluster.getProber().stopQueries();
     simulation.runFor(Duration.ofSeconds(1));
@@ -118,18 +118,19 @@ class PacketLossSimulationTest {
     }
   }
 
-  /** Affects the links from the machine of {@code slot} to the other two machines. */
-  private void startOutboundLoss(int slot) {
-    startLoss((senderSlot, _) -> senderSlot == slot);
+  /** Affects the links from the machine of {@code replicaIndex} to the other two machines. */
+  private void startOutboundLoss(int replicaIndex) {
+    startLoss((senderReplicaIndex, _) -> senderReplicaIndex == replicaIndex);
   }
 
   /** {@code isLossy} takes the different slots of a link's sender and receiver. */
   private void startLoss(BiPredicate<Integer, Integer> isLossy) {
     for (SimulatedNode sender : cluster.getNodes()) {
       for (SimulatedNode receiver : cluster.getNodes()) {
-        int senderSlot = sender.getConfig().id().slot();
-        int receiverSlot = receiver.getConfig().id().slot();
-        if (senderSlot != receiverSlot && isLossy.test(senderSlot, receiverSlot)) {
+        int senderReplicaIndex = sender.getConfig().id().replicaIndex();
+        int receiverReplicaIndex = receiver.getConfig().id().replicaIndex();
+        if (senderReplicaIndex != receiverReplicaIndex
+            && isLossy.test(senderReplicaIndex, receiverReplicaIndex)) {
           simulation
               .getNetwork()
               .setLinkLoss(sender.getName(), receiver.getName(), LOSS_PROBABILITY);

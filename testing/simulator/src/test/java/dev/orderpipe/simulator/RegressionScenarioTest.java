@@ -54,7 +54,7 @@ class RegressionScenarioTest {
 
   /** Seeds 594 and 1778. */
   @Test
-  void slotReturnsToAMachineWhoseEarlierOccupantHangs() {
+  void slotReturnsToAMachineWhoseEarlierInstanceHangs() {
     SimulatedNode first = moveSlot(cluster.getGroup(0, Role.RISK).getFirst(), /* spareIndex= */ 0);
     first.getProcess().pause();
 
@@ -66,8 +66,8 @@ class RegressionScenarioTest {
   /** Seed 5144. */
   @Test
   void idleClusterReadmitsAReplicaWhoseLossHasEnded() {
-    int leaderSlot = cluster.findLeader(0).orElseThrow().getConfig().id().slot();
-    SimulatedNode replica = cluster.getGroup(0, Role.RISK).get(leaderSlot);
+    int leaderReplicaIndex = cluster.findLeader(0).orElseThrow().getConfig().id().replicaIndex();
+    SimulatedNode replica = cluster.getGroup(0, Role.RISK).get(leaderReplicaIndex);
     progress.finishRun();
     cluster.getProber().getProcess().pause();
     simulation.getNetwork().setInboundLoss(replica.getName(), 0.1);
@@ -117,18 +117,18 @@ class RegressionScenarioTest {
     }
   }
 
-  /** Returns the new occupant, once it is active. */
+  /** Returns the new instance, once it is active. */
   private SimulatedNode moveSlot(SimulatedNode node, int spareIndex) {
     var command = SimulatedReplaceCommand.start(cluster, node, cluster.getSpares().get(spareIndex));
     progress.awaitCondition(
         node + " is replaced",
-        () -> command.client().isFinished() && !getOccupant(node).equals(node),
+        () -> command.client().isFinished() && !getInstance(node).equals(node),
         TIMEOUT);
     progress.awaitFullMembership();
-    return getOccupant(node);
+    return getInstance(node);
   }
 
-  private SimulatedNode getOccupant(SimulatedNode node) {
-    return cluster.getGroup(node).get(node.getConfig().id().slot());
+  private SimulatedNode getInstance(SimulatedNode node) {
+    return cluster.getGroup(node).get(node.getConfig().id().replicaIndex());
   }
 }

@@ -52,10 +52,10 @@ class RevertedMachineTest {
     progress.awaitLoadStart();
     progress.awaitFullMembership();
     simulation.runFor(Duration.ofMillis(200));
-    int leaderSlot = cluster.findLeader(0).orElseThrow().getConfig().id().slot();
-    absent = listNodes(leaderSlot);
-    holder = listNodes((leaderSlot + 1) % 3);
-    reverted = listNodes((leaderSlot + 2) % 3);
+    int leaderReplicaIndex = cluster.findLeader(0).orElseThrow().getConfig().id().replicaIndex();
+    absent = listNodes(leaderReplicaIndex);
+    holder = listNodes((leaderReplicaIndex + 1) % 3);
+    reverted = listNodes((leaderReplicaIndex + 2) % 3);
   }
 
   @ParameterizedTest
@@ -353,7 +353,7 @@ class RevertedMachineTest {
       startNodes(machine);
       progress.awaitFullMembership();
     }
-    crashNodes(listNodes(cluster.findLeader(0).orElseThrow().getConfig().id().slot()));
+    crashNodes(listNodes(cluster.findLeader(0).orElseThrow().getConfig().id().replicaIndex()));
 
     serveRequests();
   }
@@ -383,9 +383,9 @@ class RevertedMachineTest {
         Scenario.drawLoadPlan(simulation.createRandom(), /* rate= */ 200));
   }
 
-  private List<SimulatedNode> listNodes(int slot) {
+  private List<SimulatedNode> listNodes(int replicaIndex) {
     return Stream.concat(Stream.of(Role.SEQUENCER), Role.STAGES.stream())
-        .map(role -> cluster.getGroup(0, role).get(slot))
+        .map(role -> cluster.getGroup(0, role).get(replicaIndex))
         .toList();
   }
 

@@ -36,7 +36,7 @@ class SaturatedRejoinTest {
     progress.awaitLoadStart();
     progress.awaitFullMembership();
     NodeId leader = cluster.findLeader(0).orElseThrow().getConfig().id();
-    machine = cluster.getMachine(leader.getPeer(0).slot());
+    machine = cluster.getMachine(leader.getPeer(0).replicaIndex());
   }
 
   @Test

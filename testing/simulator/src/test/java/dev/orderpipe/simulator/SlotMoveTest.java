@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.slot.ReplaceVerdict;
+import dev.orderpipe.protocol.replicaIndex.ReplaceResult;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.cluster.ClusterSpec;
 import dev.orderpipe.simulator.cluster.ProgressChecker;
@@ -18,10 +18,10 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Moves of slots beside full disks, changes of leader and failing refills. */
+/** Moves of slots beside full disks, changes of leader and failing replacements. */
 class SlotMoveTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration NO_REFILL = Duration.ofHours(1);
+  private static final Duration NO_REPLACEMENT = Duration.ofHours(1);
 
   private final Simulation simulation = new Simulation(1);
   private SimulatedCluster cluster;
@@ -29,7 +29,7 @@ class SlotMoveTest {
 
   @Test
   void leaderWithAFullDiskMovesSeveralSlots() throws IOException {
-    startCluster(NO_REFILL);
+    startCluster(NO_REPLACEMENT);
     getLeader().getDataDisk().setCapacityBytes(0);
 
     assertSlotMoves(cluster.getGroup(0, Role.RISK).getFirst());
@@ -37,15 +37,16 @@ class SlotMoveTest {
   }
 
   @Test
-  void allSlotsOfADeadMachineAreRefilledAlthoughTheLeadersDiskIsFull() throws IOException {
+  void allNodesOfADeadMachineAreReplacedAlthoughTheLeadersDiskIsFull() throws IOException {
     startCluster(Duration.ofSeconds(1));
     getLeader().getDataDisk().setCapacityBytes(0);
-    int slot = getLeader().getConfig().id().getPeer(0).slot();
-    cluster.getMachine(slot).forEach(node -> node.getProcess().pause());
+    int replicaIndex = getLeader().getConfig().id().getPeer(0).replicaIndex();
+    cluster.getMachine(replicaIndex).forEach(node -> node.getProcess().pause());
 
     simulation.runFor(Duration.ofSeconds(15));
 
-    assertThat(cluster.getMachine(slot)).allMatch(node -> node.getConfig().generation() > 0);
+    assertThat(cluster.getMachine(replicaIndex))
+        .allMatch(node -> node.getConfig().generation() > 0);
   }
 
   @Test
@@ -53,11 +54,11 @@ class SlotMoveTest {
     startCluster(Duration.ofSeconds(1));
     NodeId leader = getLeader().getConfig().id();
     List<SimulatedNode> sequencers = cluster.getGroup(0, Role.SEQUENCER);
-    sequencers.get(leader.getPeer(0).slot()).getDataDisk().setCapacityBytes(0);
-    sequencers.get(leader.getPeer(1).slot()).getProcess().pause();
+    sequencers.get(leader.getPeer(0).replicaIndex()).getDataDisk().setCapacityBytes(0);
+    sequencers.get(leader.getPeer(1).replicaIndex()).getProcess().pause();
     simulation.runFor(TIMEOUT);
 
-    sequencers.get(leader.slot()).getProcess().pause();
+    sequencers.get(leader.replicaIndex()).getProcess().pause();
     simulation.runFor(Duration.ofSeconds(2));
     long decidedCount = cluster.getLoad().getDecidedCount();
     simulation.runFor(Duration.ofSeconds(2));
@@ -67,7 +68,7 @@ class SlotMoveTest {
 
   @Test
   void waitingCommandDoesNotStarveAnother() throws IOException {
-    startCluster(NO_REFILL);
+    startCluster(NO_REPLACEMENT);
     List<SimulatedNode> stage = cluster.getGroup(0, Role.RISK);
     stage.getLast().getProcess().pause();
     simulation.runFor(Duration.ofSeconds(2));
@@ -78,7 +79,7 @@ class SlotMoveTest {
   }
 
   @Test
-  void changesOfLeaderDoNotRestartTheRefillDelay() throws IOException {
+  void changesOfLeaderDoNotRestartTheReplacementDelay() throws IOException {
     startCluster(Duration.ofSeconds(10));
     cluster.getGroup(0, Role.RISK).getFirst().getProcess().pause();
 
@@ -94,31 +95,33 @@ class SlotMoveTest {
   }
 
   @Test
-  void operatorMovesASlotWhileFourRefillsFail() throws IOException {
+  void operatorMovesASlotWhileFourAutomaticReplacementsFail() throws IOException {
     startCluster(ClusterSpec.createDefault(1, NodeId.COUNT).withSpares(1, Duration.ofSeconds(1)));
     cluster.getSpares().getFirst().crashSupervisor();
-    int slot = getLeader().getConfig().id().getPeer(0).slot();
-    cluster.getMachine(slot).forEach(node -> node.getProcess().pause());
+    int replicaIndex = getLeader().getConfig().id().getPeer(0).replicaIndex();
+    cluster.getMachine(replicaIndex).forEach(node -> node.getProcess().pause());
     simulation.runFor(Duration.ofSeconds(5));
 
-    assertThat(requestMove(cluster.getGroup(0, Role.RISK).get(slot), cluster.getHost(getLeader())))
-        .isEqualTo(ReplaceVerdict.COMMITTED);
+    assertThat(
+            requestMove(
+                cluster.getGroup(0, Role.RISK).get(replicaIndex), cluster.getHost(getLeader())))
+        .isEqualTo(ReplaceResult.COMMITTED);
   }
 
   @Test
   void healthyReplicaStaysBesideAPeerWithAFullDisk() throws IOException {
-    startCluster(NO_REFILL);
+    startCluster(NO_REPLACEMENT);
     List<SimulatedNode> stage = cluster.getGroup(0, Role.RISK);
     stage.getLast().getDataDisk().setCapacityBytes(0);
     simulation.runFor(Duration.ofSeconds(2));
 
     assertThat(requestMove(stage.getFirst(), cluster.getSpares().getFirst()))
-        .isEqualTo(ReplaceVerdict.GROUP_NOT_READY);
+        .isEqualTo(ReplaceResult.GROUP_NOT_READY);
     assertSlotMoves(stage.getLast());
   }
 
-  private void startCluster(Duration refillDelay) throws IOException {
-    startCluster(ClusterSpec.createDefault().withSpares(1, refillDelay));
+  private void startCluster(Duration replacementDelay) throws IOException {
+    startCluster(ClusterSpec.createDefault().withSpares(1, replacementDelay));
   }
 
   private void startCluster(ClusterSpec spec) throws IOException {
@@ -139,14 +142,14 @@ class SlotMoveTest {
 
   private void assertSlotMoves(SimulatedNode node) {
     assertThat(requestMove(node, cluster.getSpares().getFirst()))
-        .isEqualTo(ReplaceVerdict.COMMITTED);
+        .isEqualTo(ReplaceResult.COMMITTED);
   }
 
-  /** Returns the command's last verdict. */
-  private ReplaceVerdict requestMove(SimulatedNode node, SimulatedHost host) {
+  /** Returns the command's last result. */
+  private ReplaceResult requestMove(SimulatedNode node, SimulatedHost host) {
     var command = SimulatedReplaceCommand.start(cluster, node, host);
     simulation.runUntil(command.client()::isFinished, TIMEOUT);
     command.process().crash();
-    return command.client().getVerdict().orElseThrow();
+    return command.client().getResult().orElseThrow();
   }
 }

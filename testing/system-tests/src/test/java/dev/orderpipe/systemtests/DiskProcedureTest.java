@@ -66,10 +66,10 @@ class DiskProcedureTest {
     assertThat(process.onExit()).succeedsWithin(CommandProcess.TIMEOUT);
     fixture.awaitStatus(ClusterStatus::isHealthy);
 
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
       List<NodeConfig> machine = new ArrayList<>();
       for (Role role : Role.ALL) {
-        NodeConfig node = cluster.config().getNode(0, NodeId.of(role, slot));
+        NodeConfig node = cluster.config().getNode(0, NodeId.of(role, replicaIndex));
         // The supervisor would restart a killed node before its disk is erased.
         Signals.sendSignal("STOP", cluster.getPidFile(node).findOwner().orElseThrow().pid());
         removeDataDirectory(cluster, node);

@@ -2,8 +2,8 @@ package dev.orderpipe.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.chaos.ChaosScenario;
 import dev.orderpipe.chaos.ChaosSettings;
-import dev.orderpipe.chaos.Scenario;
 import dev.orderpipe.chaos.ScenarioResult;
 import dev.orderpipe.chaos.ScenarioRunner;
 import dev.orderpipe.supervisor.process.TemporaryCluster;
@@ -32,7 +32,7 @@ class FaultScenarioTest {
 
   @ParameterizedTest
   @FieldSource("dev.orderpipe.chaos.Scenarios#ALL")
-  void keepsEveryPromise(Scenario scenario) throws IOException {
+  void keepsEveryPromise(ChaosScenario scenario) throws IOException {
     if (runner == null) {
       runner =
           new ScenarioRunner(

@@ -273,7 +273,8 @@ class LiveFeedTest {
             access.config().getTransportSettings(0),
             access.key());
     List<Long> sequences = new ArrayList<>();
-    try (FilteredFeed feed = new FilteredFeed(client, /* slot= */ 0, filter::encodeFilter)) {
+    try (FilteredFeed feed =
+        new FilteredFeed(client, /* replicaIndex= */ 0, filter::encodeFilter)) {
       long endSequence = Objects.requireNonNull(feed.fetchEndPosition()).getNextSequence();
       for (long sequence = 1; sequence < endSequence; ) {
         MatchCursor matches =

@@ -198,8 +198,10 @@ class RecoveryProcedureTest {
     return false;
   }
 
-  private List<NodeConfig> listNodesOn(int slot) {
-    return cluster.config().getNodes().stream().filter(node -> node.id().slot() == slot).toList();
+  private List<NodeConfig> listNodesOn(int replicaIndex) {
+    return cluster.config().getNodes().stream()
+        .filter(node -> node.id().replicaIndex() == replicaIndex)
+        .toList();
   }
 
   private Path getDataDirectory(NodeConfig node) {

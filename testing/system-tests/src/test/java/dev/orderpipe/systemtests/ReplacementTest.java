@@ -39,7 +39,7 @@ class ReplacementTest {
   }
 
   @Test
-  void movesTheLeaderAndRefillsADeadSlot() throws Exception {
+  void movesTheLeaderAndReplacesADeadNode() throws Exception {
     fixture.initializeCluster("--spares", SPARE, "--refill-delay", "3");
     fixture.runCommand("up", "--host", "127.0.0.1", "--no-restart").assertExitCode(0);
     fixture.awaitStatus(ClusterStatus::isHealthy);

@@ -60,7 +60,7 @@ class RollingUpgradeTest {
     FutureTask<Long> load = new FutureTask<>(this::sendDeposits);
     Thread.ofPlatform().start(load);
 
-    // The two commands must take turns, or the cluster loses its majorities.
+    // The two commands must alternate, or the cluster loses its majorities.
     CommandProcess concurrentRestart = startNewBuild("restart", "--host=" + HOSTS.get(0));
     startNewBuild("restart", "--host=" + HOSTS.get(1)).awaitResult().assertExitCode(0);
     concurrentRestart.awaitResult().assertExitCode(0);

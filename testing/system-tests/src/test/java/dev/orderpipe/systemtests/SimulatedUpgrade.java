@@ -119,14 +119,14 @@ final class SimulatedUpgrade {
     }
   }
 
-  void eraseMachine(int slot) {
-    listNodes(slot).forEach(node -> disksByNode.get(node).data().erase());
+  void eraseMachine(int replicaIndex) {
+    listNodes(replicaIndex).forEach(node -> disksByNode.get(node).data().erase());
   }
 
   /** Does what {@code trust-disk} does for the machines' sequencers. */
   void trustDisks(int... slots) throws IOException {
-    for (int slot : slots) {
-      getDisks(config.getNode(0, NodeId.of(Role.SEQUENCER, slot)))
+    for (int replicaIndex : slots) {
+      getDisks(config.getNode(0, NodeId.of(Role.SEQUENCER, replicaIndex)))
           .trustLog(/* acceptDataLoss= */ false);
     }
   }
@@ -255,7 +255,10 @@ final class SimulatedUpgrade {
 
   private List<NodeConfig> listNodes(int... slots) {
     return config.getNodes().stream()
-        .filter(node -> Arrays.stream(slots).anyMatch(slot -> slot == node.id().slot()))
+        .filter(
+            node ->
+                Arrays.stream(slots)
+                    .anyMatch(replicaIndex -> replicaIndex == node.id().replicaIndex()))
         .toList();
   }
 

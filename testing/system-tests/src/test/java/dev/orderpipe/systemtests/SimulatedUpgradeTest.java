@@ -187,14 +187,14 @@ class SimulatedUpgradeTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void migratesWhileAMachineIsDown(int slot) throws IOException {
-    int[] others = IntStream.of(ALL_MACHINES).filter(other -> other != slot).toArray();
+  void migratesWhileAMachineIsDown(int replicaIndex) throws IOException {
+    int[] others = IntStream.of(ALL_MACHINES).filter(other -> other != replicaIndex).toArray();
     cluster.trustDisks(others);
     cluster.startMachines(others);
     cluster.connect();
     RecordedLedger ledger = retryAllRequests();
 
-    cluster.startMachines(slot);
+    cluster.startMachines(replicaIndex);
     cluster.waitUntilAllServe();
     cluster.stopMachines(/* losesPower= */ false, others[0]);
     cluster.waitUntilAvailable();
@@ -205,7 +205,7 @@ class SimulatedUpgradeTest {
   /** The first machine has the longest log, and the third lacks acknowledged requests. */
   @Test
   void migratesWithAnEmptyMachine() throws IOException {
-    cluster.eraseMachine(/* slot= */ 0);
+    cluster.eraseMachine(/* replicaIndex= */ 0);
     startAllMachines();
     cluster.waitUntilAllServe();
 

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Shares one cluster session between the front ends, and routes each result to its listener. */
 public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCloseable {
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  private record Call(byte[] savedRequest, Consumer<Answer> listener) {}
+  private record Call(byte[] savedRequest, Consumer<DispatchResult> listener) {}
 
   /** Each connection has one call at a time, but that of a closed one remains until its answer. */
   private static final int MAX_PENDING_CALLS = 16_384;
@@ -104,7 +104,7 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
   }
 
   @Override
-  public void submitCall(Request request, Consumer<Answer> listener) {
+  public void submitCall(Request request, Consumer<DispatchResult> listener) {
     Call call = new Call(new byte[Request.SAVED_BYTES], listener);
     request.saveTo(call.savedRequest);
     calls.add(call);
@@ -248,7 +248,7 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
                 callRequest.restoreFrom(call.savedRequest),
                 result -> {
                   pendingCallCount--;
-                  call.listener.accept(Answer.fromResult(result.copy()));
+                  call.listener.accept(DispatchResult.fromResult(result.copy()));
                 });
     if (refusal == null) {
       pendingCallCount++;
@@ -257,13 +257,13 @@ public final class Dispatcher implements Pipeline, SharedPipeline, Agent, AutoCl
         log.logEvent(
             "HTTP", "overloaded: refusing with " + pendingCallCount + " requests unanswered");
       }
-      call.listener.accept(new Answer.Undecided(refusal));
+      call.listener.accept(new DispatchResult.Undecided(refusal));
     }
   }
 
   private void refuseCalls() {
     for (Call call = calls.poll(); call != null; call = calls.poll()) {
-      call.listener.accept(new Answer.Undecided(Reason.CLOSED));
+      call.listener.accept(new DispatchResult.Undecided(Reason.CLOSED));
     }
   }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The cluster, as a front end on other threads than the polling one sees it. Thread-safe. */
 public interface SharedPipeline {
   /** Copies {@code request}. {@code listener} is called once, on any thread, and must not block. */
-  void submitCall(Request request, Consumer<Answer> listener);
+  void submitCall(Request request, Consumer<DispatchResult> listener);
 
   /** Must follow {@link #submitCall}, but one call suffices for many. */
   default void flushCalls() {}

@@ -127,7 +127,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
         () -> {
           enterState(State.STREAMING, IDLE_TIMEOUT);
           decoder.discardInput(channel);
-          channel.writeAndFlush(ResponseEncoder.encodeStreamHead(channel.alloc()));
+          channel.writeAndFlush(HttpResponseEncoder.encodeStreamHead(channel.alloc()));
           isClosing |= isHead;
           continueStream(stream);
         });
@@ -236,7 +236,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     keepsAlive = HttpUtil.isKeepAlive(head);
     assembler = new RequestAssembler(head);
     if (HttpUtil.is100ContinueExpected(head)) {
-      channel.writeAndFlush(ResponseEncoder.encodeContinue(channel.alloc()));
+      channel.writeAndFlush(HttpResponseEncoder.encodeContinue(channel.alloc()));
     }
   }
 
@@ -257,7 +257,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     }
     isClosing |= !keepsAlive;
     enterState(State.WRITING, Endpoint.READ_TIMEOUT);
-    ByteBuf message = ResponseEncoder.encodeResponse(response, isHead, isClosing, channel.alloc());
+    ByteBuf message =
+        HttpResponseEncoder.encodeResponse(response, isHead, isClosing, channel.alloc());
     isAuthenticated = false;
     isHead = false;
     channel.writeAndFlush(message).addListener(this::onResponseWritten);

@@ -9,7 +9,7 @@ import dev.orderpipe.gateway.auth.AccountSet;
 import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.auth.ClientReloader;
 import dev.orderpipe.gateway.auth.Permissions;
-import dev.orderpipe.gateway.dispatch.Answer;
+import dev.orderpipe.gateway.dispatch.DispatchResult;
 import dev.orderpipe.gateway.dispatch.SharedPipeline;
 import dev.orderpipe.gateway.events.OrderEvents;
 import dev.orderpipe.gateway.monitoring.GatewayMetrics;
@@ -81,11 +81,11 @@ public final class HttpWarmUp implements SharedPipeline {
   }
 
   @Override
-  public void submitCall(Request request, Consumer<Answer> listener) {
+  public void submitCall(Request request, Consumer<DispatchResult> listener) {
     long sequence = acceptedCount + 1;
     acceptedCount = sequence;
     listener.accept(
-        Answer.fromResult(
+        DispatchResult.fromResult(
             Result.create(Reason.OK, 0, TRADING_DAY, sequence, /* duplicate= */ false)));
   }
 

@@ -1,7 +1,7 @@
 package dev.orderpipe.gateway.http;
 
 import dev.orderpipe.client.Request;
-import dev.orderpipe.gateway.dispatch.Answer;
+import dev.orderpipe.gateway.dispatch.DispatchResult;
 import dev.orderpipe.gateway.dispatch.SharedPipeline;
 import dev.orderpipe.protocol.Outcome;
 import java.util.List;
@@ -13,15 +13,15 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What to ask the cluster, and how its answer becomes a response or an {@link HttpError}. */
-record Operation(Calls calls, Function<Answer, Response> responseFactory) {
+record Operation(Calls calls, Function<DispatchResult, Response> responseFactory) {
   /** Submits one or more requests. */
   @FunctionalInterface
   interface Calls {
     /** {@code listener} is called once, on any thread. */
-    void submitCalls(SharedPipeline pipeline, Consumer<Answer> listener);
+    void submitCalls(SharedPipeline pipeline, Consumer<DispatchResult> listener);
   }
 
-  Operation(Request request, Function<Answer, Response> responseFactory) {
+  Operation(Request request, Function<DispatchResult, Response> responseFactory) {
     this((pipeline, listener) -> pipeline.submitCall(request, listener), responseFactory);
   }
 
@@ -29,13 +29,13 @@ record Operation(Calls calls, Function<Answer, Response> responseFactory) {
   static Calls submitAll(List<Request> requests) {
     return (pipeline, listener) -> {
       AtomicInteger missingCount = new AtomicInteger(requests.size());
-      AtomicReference<@Nullable Answer> failure = new AtomicReference<>();
-      Consumer<Answer> collector =
+      AtomicReference<@Nullable DispatchResult> failure = new AtomicReference<>();
+      Consumer<DispatchResult> collector =
           answer -> {
             if (answer.reason().outcome() != Outcome.ACCEPTED) {
               // An undecided answer prevails, because it tells the client to resend.
               failure.updateAndGet(
-                  earlier -> earlier instanceof Answer.Undecided ? earlier : answer);
+                  earlier -> earlier instanceof DispatchResult.Undecided ? earlier : answer);
             }
             if (missingCount.decrementAndGet() == 0) {
               listener.accept(Objects.requireNonNullElse(failure.get(), answer));

@@ -10,8 +10,8 @@ import dev.orderpipe.client.Result;
 import dev.orderpipe.gateway.auth.Client;
 import dev.orderpipe.gateway.auth.PermissionException;
 import dev.orderpipe.gateway.auth.Privilege;
-import dev.orderpipe.gateway.dispatch.Answer;
-import dev.orderpipe.gateway.dispatch.Answer.Decided;
+import dev.orderpipe.gateway.dispatch.DispatchResult;
+import dev.orderpipe.gateway.dispatch.DispatchResult.Decided;
 import dev.orderpipe.gateway.dispatch.Pipeline;
 import dev.orderpipe.gateway.dispatch.SharedPipeline;
 import dev.orderpipe.gateway.input.FieldParser;
@@ -145,7 +145,7 @@ record Operations(SharedPipeline pipeline, Client client) {
   }
 
   private static Response respondToAccountQuery(
-      long account, Answer answer, Function<Result, ObjectNode> formatter) {
+      long account, DispatchResult answer, Function<Result, ObjectNode> formatter) {
     if (answer.reason() == Reason.UNKNOWN_ACCOUNT) {
       throw new HttpError(
           HTTP_NOT_FOUND, "account " + AccountIds.format(account) + " does not exist");
@@ -161,7 +161,7 @@ record Operations(SharedPipeline pipeline, Client client) {
     }
   }
 
-  private static void checkFound(Answer answer, int tradingDay, String subject) {
+  private static void checkFound(DispatchResult answer, int tradingDay, String subject) {
     if (answer.reason() == Reason.NOT_FOUND) {
       throw new HttpError(
           HTTP_NOT_FOUND,

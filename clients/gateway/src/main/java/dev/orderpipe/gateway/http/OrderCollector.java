@@ -5,7 +5,7 @@ import dev.orderpipe.client.OrderState;
 import dev.orderpipe.client.Page;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
-import dev.orderpipe.gateway.dispatch.Answer;
+import dev.orderpipe.gateway.dispatch.DispatchResult;
 import dev.orderpipe.gateway.dispatch.SharedPipeline;
 import java.util.List;
 import java.util.Objects;
@@ -21,7 +21,7 @@ final class OrderCollector implements Operation.Calls {
   private final long cursor;
 
   private volatile Page<OrderState> page = new Page<>(List.of(), 0);
-  private volatile @Nullable Answer lastAnswer;
+  private volatile @Nullable DispatchResult lastAnswer;
 
   OrderCollector(long account, long cursor) {
     this.account = account;
@@ -30,7 +30,7 @@ final class OrderCollector implements Operation.Calls {
 
   /** {@code listener} gets the answer to the last query, or to the first that has failed. */
   @Override
-  public void submitCalls(SharedPipeline pipeline, Consumer<Answer> listener) {
+  public void submitCalls(SharedPipeline pipeline, Consumer<DispatchResult> listener) {
     var _ =
         new OpenOrderReader(next -> submitQuery(pipeline, next), cursor, TARGET_ENTRY_COUNT)
             .readOrders()
@@ -51,11 +51,11 @@ final class OrderCollector implements Operation.Calls {
     pipeline.submitCall(
         new Request().setOpenOrdersQuery(account, nextCursor),
         answer -> {
-          Answer previous = lastAnswer;
+          DispatchResult previous = lastAnswer;
           if (previous == null || hasPage(previous)) {
             lastAnswer = answer;
           }
-          if (answer instanceof Answer.Decided(Result result)) {
+          if (answer instanceof DispatchResult.Decided(Result result)) {
             future.complete(result);
           } else {
             future.cancel(/* mayInterruptIfRunning= */ false);
@@ -65,7 +65,8 @@ final class OrderCollector implements Operation.Calls {
     return future;
   }
 
-  private static boolean hasPage(Answer answer) {
-    return answer instanceof Answer.Decided(Result result) && result.getOpenOrders() != null;
+  private static boolean hasPage(DispatchResult answer) {
+    return answer instanceof DispatchResult.Decided(Result result)
+        && result.getOpenOrders() != null;
   }
 }

@@ -3,7 +3,7 @@ package dev.orderpipe.gateway.http;
 import dev.orderpipe.client.Page;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
-import dev.orderpipe.gateway.dispatch.Answer;
+import dev.orderpipe.gateway.dispatch.DispatchResult;
 import dev.orderpipe.gateway.dispatch.SharedPipeline;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,12 +36,14 @@ final class PageCollector<T> implements Operation.Calls {
 
   /** {@code listener} gets the answer to the last query. */
   @Override
-  public void submitCalls(SharedPipeline pipeline, Consumer<Answer> listener) {
+  public void submitCalls(SharedPipeline pipeline, Consumer<DispatchResult> listener) {
     pipeline.submitCall(
         queryFactory.apply(cursor),
         answer -> {
           Page<T> page =
-              answer instanceof Answer.Decided(Result result) ? pageGetter.apply(result) : null;
+              answer instanceof DispatchResult.Decided(Result result)
+                  ? pageGetter.apply(result)
+                  : null;
           if (page != null) {
             entries.addAll(page.entries());
             cursor = page.nextCursor();

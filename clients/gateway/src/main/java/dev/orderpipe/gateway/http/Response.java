@@ -8,7 +8,7 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.orderpipe.client.Result;
-import dev.orderpipe.gateway.dispatch.Answer;
+import dev.orderpipe.gateway.dispatch.DispatchResult;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
 import java.util.Map;
@@ -26,11 +26,11 @@ record Response(int status, String contentType, String body, Map<String, String>
     return new Response(status, createObject().put("error", error.getMessage()));
   }
 
-  static Response fromAnswer(Answer answer) {
+  static Response fromAnswer(DispatchResult answer) {
     return switch (answer) {
-      case Answer.Decided(Result result) ->
+      case DispatchResult.Decided(Result result) ->
           new Response(HTTP_OK, JSON, formatDecision(result), Map.of());
-      case Answer.Undecided(Reason reason) ->
+      case DispatchResult.Undecided(Reason reason) ->
           new Response(selectUndecidedStatus(reason), describeReason(reason));
     };
   }

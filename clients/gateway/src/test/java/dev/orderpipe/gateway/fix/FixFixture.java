@@ -10,7 +10,7 @@ import dev.orderpipe.gateway.events.TestFeed;
 import dev.orderpipe.gateway.fix.order.FieldPolicy;
 import dev.orderpipe.gateway.fix.order.OrderApplication;
 import dev.orderpipe.gateway.fix.session.SessionContext;
-import dev.orderpipe.gateway.fix.store.RequestFile;
+import dev.orderpipe.gateway.fix.store.RequestJournalFile;
 import dev.orderpipe.gateway.fix.store.SessionStore;
 import dev.orderpipe.gateway.fix.store.StoreDirectory;
 import dev.orderpipe.gateway.monitoring.GatewayMetrics;
@@ -78,7 +78,7 @@ final class FixFixture implements Clock {
                 feed.events,
                 TestFeed.GATEWAY_ID,
                 policy,
-                name -> new RequestFile(directory.resolve(name + ".pending")),
+                name -> new RequestJournalFile(directory.resolve(name + ".pending")),
                 this,
                 () -> {}));
     application.cancelOrdersOfPreviousProcess();

@@ -10,7 +10,7 @@ import dev.orderpipe.client.Result;
 import dev.orderpipe.gateway.auth.AccountSet;
 import dev.orderpipe.gateway.auth.Permissions;
 import dev.orderpipe.gateway.auth.Privilege;
-import dev.orderpipe.gateway.dispatch.Answer;
+import dev.orderpipe.gateway.dispatch.DispatchResult;
 import dev.orderpipe.protocol.AccountIds;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.AccountStatus;
@@ -200,7 +200,7 @@ class HttpBrokerTest {
         result,
         new Page<>(
             Collections.nCopies(entryCount, new Position("X", true, HALF, HALF, 1)), nextCursor));
-    fixture.answers.add(Answer.fromResult(result));
+    fixture.answers.add(DispatchResult.fromResult(result));
   }
 
   private HttpFixture createFixture(String name, Set<Privilege> privileges) throws IOException {

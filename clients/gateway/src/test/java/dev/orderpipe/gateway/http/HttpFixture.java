@@ -12,7 +12,7 @@ import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.auth.ClientReloader;
 import dev.orderpipe.gateway.auth.Permissions;
 import dev.orderpipe.gateway.auth.Privilege;
-import dev.orderpipe.gateway.dispatch.Answer;
+import dev.orderpipe.gateway.dispatch.DispatchResult;
 import dev.orderpipe.gateway.dispatch.SharedPipeline;
 import dev.orderpipe.gateway.events.OrderEvents;
 import dev.orderpipe.gateway.monitoring.GatewayMetrics;
@@ -43,7 +43,7 @@ final class HttpFixture implements SharedPipeline {
   static final String DEPOSIT = "{\"account\":1,\"id\":\"D\",\"amount\":1}";
 
   /** The cluster's next answers. Without one it accepts. */
-  final Queue<Answer> answers = new ArrayDeque<>();
+  final Queue<DispatchResult> answers = new ArrayDeque<>();
 
   final List<Integer> submittedDays = new ArrayList<>();
   final List<Request> submittedRequests = new ArrayList<>();
@@ -153,7 +153,8 @@ final class HttpFixture implements SharedPipeline {
   }
 
   void addResult(Reason reason, int tradingDay) {
-    answers.add(Answer.fromResult(Result.create(reason, 0, tradingDay, 7, /* duplicate= */ false)));
+    answers.add(
+        DispatchResult.fromResult(Result.create(reason, 0, tradingDay, 7, /* duplicate= */ false)));
   }
 
   void sendText(String text) {
@@ -179,18 +180,18 @@ final class HttpFixture implements SharedPipeline {
   }
 
   @Override
-  public void submitCall(Request request, Consumer<Answer> listener) {
+  public void submitCall(Request request, Consumer<DispatchResult> listener) {
     listener.accept(createAnswer(request));
   }
 
-  private Answer createAnswer(Request request) {
+  private DispatchResult createAnswer(Request request) {
     byte[] saved = new byte[Request.SAVED_BYTES];
     request.saveTo(saved);
     submittedRequests.add(new Request().restoreFrom(saved));
     submittedDays.add(LibraryInternals.getTradingDay(request));
     return Objects.requireNonNullElse(
         answers.poll(),
-        Answer.fromResult(
+        DispatchResult.fromResult(
             Result.create(
                 Reason.OK, 0, LibraryInternals.getTradingDay(request), 7, /* duplicate= */ false)));
   }

@@ -15,7 +15,7 @@ import dev.orderpipe.gateway.auth.AccountSet;
 import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.auth.Permissions;
 import dev.orderpipe.gateway.auth.Privilege;
-import dev.orderpipe.gateway.dispatch.Answer;
+import dev.orderpipe.gateway.dispatch.DispatchResult;
 import dev.orderpipe.gateway.dispatch.SharedPipeline;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
@@ -92,18 +92,18 @@ public final class HttpFuzzer implements SharedPipeline {
   }
 
   @Override
-  public void submitCall(Request request, Consumer<Answer> listener) {
+  public void submitCall(Request request, Consumer<DispatchResult> listener) {
     listener.accept(createAnswer(request));
   }
 
-  private Answer createAnswer(Request request) {
+  private DispatchResult createAnswer(Request request) {
     assertThat(LibraryInternals.getAccount(request)).isBetween(1L, 2L);
     assertThat(LibraryInternals.getType(request))
         .isNotIn(RecordType.WITHDRAWAL, RecordType.SETTLEMENT);
     submissionCount++;
     Reason reason = mutator.selectElement(List.of(Reason.values()));
     hasExecuted |= reason.outcome() == Outcome.ACCEPTED;
-    return Answer.fromResult(Result.create(reason, 0, 3, 7, /* duplicate= */ false));
+    return DispatchResult.fromResult(Result.create(reason, 0, 3, 7, /* duplicate= */ false));
   }
 
   @Override

@@ -17,7 +17,7 @@ import dev.orderpipe.gateway.auth.AccountSet;
 import dev.orderpipe.gateway.auth.ClientRegistry;
 import dev.orderpipe.gateway.auth.Permissions;
 import dev.orderpipe.gateway.auth.Privilege;
-import dev.orderpipe.gateway.dispatch.Answer;
+import dev.orderpipe.gateway.dispatch.DispatchResult;
 import dev.orderpipe.gateway.dispatch.SharedPipeline;
 import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
@@ -119,18 +119,19 @@ public final class HttpRequestFuzzer implements SharedPipeline {
   }
 
   @Override
-  public void submitCall(Request request, Consumer<Answer> listener) {
+  public void submitCall(Request request, Consumer<DispatchResult> listener) {
     listener.accept(createAnswer(request));
   }
 
-  private Answer createAnswer(Request request) {
+  private DispatchResult createAnswer(Request request) {
     assertThat(FieldList.encodeRecord(() -> request))
         .as("the submission for %s", expected)
         .isEqualTo(expected.encodeContent());
     assertThat(reasons).as("the earlier submissions").isEmpty();
     reasons.add(
         mutator.selectIndex(2) == 0 ? Reason.OK : mutator.selectElement(List.of(Reason.values())));
-    return Answer.fromResult(Result.create(reasons.getLast(), 0, 2, 7, /* duplicate= */ false));
+    return DispatchResult.fromResult(
+        Result.create(reasons.getLast(), 0, 2, 7, /* duplicate= */ false));
   }
 
   @Override

@@ -7,8 +7,8 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.partition.PartitionMap;
 import dev.orderpipe.protocol.partition.Split;
 import dev.orderpipe.protocol.partition.SplitPlan;
+import dev.orderpipe.protocol.replicaIndex.SlotTable;
 import dev.orderpipe.protocol.site.Site;
-import dev.orderpipe.protocol.slot.SlotTable;
 import dev.orderpipe.protocol.transport.TransportSettings;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -41,7 +41,7 @@ public record ClusterConfig(
     TuningConfig tuning,
     @Nullable EndOfDaySchedule endOfDay,
     List<PartitionConfig> partitions,
-    RefillConfig refill,
+    ReplacementConfig replacement,
     boolean testCluster,
     String currency,
     long site,
@@ -71,7 +71,7 @@ public record ClusterConfig(
         partitionMap.getPartitionCount());
     checkRange(
         "supervisor_port",
-        refill.supervisorPort(),
+        replacement.supervisorPort(),
         1,
         HostAndPort.MAX_PORT - partitions.size() * NodeId.COUNT);
   }
@@ -90,7 +90,7 @@ public record ClusterConfig(
         TuningConfig.DEFAULT,
         null,
         partitions,
-        RefillConfig.createDefault(partitions),
+        ReplacementConfig.createDefault(partitions),
         /* testCluster= */ false,
         DEFAULT_CURRENCY,
         /* site= */ 0,
@@ -104,12 +104,12 @@ public record ClusterConfig(
 
   /** Returns the configuration of another site, whose nodes are {@code sitePartitions}. */
   public ClusterConfig withSite(
-      long newSite, List<PartitionConfig> sitePartitions, RefillConfig siteRefill) {
+      long newSite, List<PartitionConfig> sitePartitions, ReplacementConfig siteReplacement) {
     return createCopy(
         copy -> {
           copy.site = newSite;
           copy.partitions = sitePartitions;
-          copy.refill = siteRefill;
+          copy.replacement = siteReplacement;
         });
   }
 
@@ -190,8 +190,8 @@ public record ClusterConfig(
     return createCopy(copy -> copy.endOfDay = schedule);
   }
 
-  public ClusterConfig withRefill(RefillConfig refill) {
-    return createCopy(copy -> copy.refill = refill);
+  public ClusterConfig withReplacementConfig(ReplacementConfig replacement) {
+    return createCopy(copy -> copy.replacement = replacement);
   }
 
   /** Has no effect unless {@code table} is newer. Its hosts get their names from this file. */
@@ -201,7 +201,8 @@ public record ClusterConfig(
     }
     SlotTable named =
         table.withHostNames(
-            Stream.concat(refill.spares().stream(), PartitionConfig.listHosts(partitions).stream())
+            Stream.concat(
+                    replacement.spares().stream(), PartitionConfig.listHosts(partitions).stream())
                 .toList());
     List<PartitionConfig> updated = new ArrayList<>(partitions);
     updated.set(partition, new PartitionConfig(partitions.get(partition).nodeAddresses(), named));
@@ -210,9 +211,10 @@ public record ClusterConfig(
 
   /** Returns every machine once, spare machines included. */
   public List<Host> getHosts() {
-    return Stream.concat(PartitionConfig.listHosts(partitions).stream(), refill.spares().stream())
+    return Stream.concat(
+            PartitionConfig.listHosts(partitions).stream(), replacement.spares().stream())
         .distinct()
-        .map(address -> new Host(address, refill.domains().findDomain(address)))
+        .map(address -> new Host(address, replacement.domains().findDomain(address)))
         .toList();
   }
 
@@ -232,7 +234,7 @@ public record ClusterConfig(
 
   public TransportSettings getTransportSettings(int partition) {
     PartitionConfig addresses = partitions.get(partition);
-    SupervisorSearch search = SupervisorSearch.of(partitions, partition, refill);
+    SupervisorSearch search = SupervisorSearch.of(partitions, partition, replacement);
     return new TransportSettings(
         clusterId,
         partition,
@@ -290,7 +292,7 @@ public record ClusterConfig(
         tuning,
         copy.endOfDay,
         copy.partitions,
-        copy.refill,
+        copy.replacement,
         copy.testCluster,
         currency,
         copy.site,
@@ -307,7 +309,7 @@ public record ClusterConfig(
     boolean compression = compression();
     ResourceLimits limits = limits();
     List<PartitionConfig> partitions = partitions();
-    RefillConfig refill = refill();
+    ReplacementConfig replacement = replacement();
     @Nullable EndOfDaySchedule endOfDay = endOfDay();
   }
 }

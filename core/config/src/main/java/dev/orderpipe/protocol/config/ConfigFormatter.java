@@ -20,7 +20,7 @@ final class ConfigFormatter {
     return formatRoot(config)
         + formatSite(config.site())
         + (config.testCluster() ? TEST_CLUSTER_LINES : "")
-        + formatRefill(config.refill())
+        + formatReplacement(config.replacement())
         + formatLimits(config.limits())
         + config.tuning().formatTable()
         + formatSchedule(config.endOfDay())
@@ -66,7 +66,7 @@ final class ConfigFormatter {
         .formatted(site);
   }
 
-  private static String formatRefill(RefillConfig refill) {
+  private static String formatReplacement(ReplacementConfig replacement) {
     return """
 
     # Spare machines take over the slots of nodes that stay silent for the delay.
@@ -77,12 +77,12 @@ final class ConfigFormatter {
     supervisor_port = %s
     """
         .formatted(
-            refill.spares().stream()
+            replacement.spares().stream()
                 .map(host -> '"' + Host.getName(host) + '"')
                 .collect(joining(", ")),
-            refill.delay().toSeconds(),
-            refill.maxNodesPerSpare(),
-            refill.supervisorPort());
+            replacement.delay().toSeconds(),
+            replacement.maxNodesPerSpare(),
+            replacement.supervisorPort());
   }
 
   private static String formatLimits(ResourceLimits limits) {

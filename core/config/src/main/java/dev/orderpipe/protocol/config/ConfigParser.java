@@ -30,7 +30,7 @@ public final class ConfigParser {
       TomlParseError error = toml.errors().getFirst();
       throw new ConfigException(fileName + ", " + error.position() + ": " + error.getMessage());
     }
-    TableReader root = new TableReader(fileName, toml);
+    TomlTableReader root = new TomlTableReader(fileName, toml);
     try {
       ClusterConfig config = parseRoot(root);
       PlacementRules.checkPlacement(config);
@@ -40,7 +40,7 @@ public final class ConfigParser {
     }
   }
 
-  private static ClusterConfig parseRoot(TableReader root) throws ConfigException {
+  private static ClusterConfig parseRoot(TomlTableReader root) throws ConfigException {
     root.checkKeys(
         "cluster_id",
         "site",
@@ -63,8 +63,8 @@ public final class ConfigParser {
     Map<String, Host> hosts =
         root.hasKey("hosts") ? parseHosts(root.getTable("hosts")) : new HashMap<>();
     List<PartitionConfig> partitions = new ArrayList<>();
-    List<TableReader> tables = root.getTables("partition");
-    for (TableReader table : tables) {
+    List<TomlTableReader> tables = root.getTables("partition");
+    for (TomlTableReader table : tables) {
       partitions.add(parsePartition(table, hosts));
     }
     PartitionMap map = parseMap(tables);
@@ -83,7 +83,7 @@ public final class ConfigParser {
             : TuningConfig.DEFAULT,
         root.hasKey("end_of_day") ? parseSchedule(root.getTable("end_of_day")) : null,
         partitions,
-        parseRefill(root, RefillConfig.createDefault(initialPartitions), hosts),
+        parseReplacement(root, ReplacementConfig.createDefault(initialPartitions), hosts),
         root.getBoolean("test", false),
         root.hasKey("currency")
             ? root.parseString("currency", String::strip)
@@ -92,11 +92,11 @@ public final class ConfigParser {
         map);
   }
 
-  private static PartitionMap parseMap(List<TableReader> tables) throws ConfigException {
+  private static PartitionMap parseMap(List<TomlTableReader> tables) throws ConfigException {
     int initialCount = (int) tables.stream().takeWhile(table -> !table.hasKey("split")).count();
     PartitionMap map = PartitionMap.createUnsplit(initialCount);
-    for (TableReader table : tables.subList(initialCount, tables.size())) {
-      TableReader split = table.getTable("split");
+    for (TomlTableReader table : tables.subList(initialCount, tables.size())) {
+      TomlTableReader split = table.getTable("split");
       split.checkKeys("parent", "first_hash", "fork_sequence");
       try {
         map =
@@ -113,9 +113,10 @@ public final class ConfigParser {
     return map;
   }
 
-  private static RefillConfig parseRefill(
-      TableReader root, RefillConfig defaults, Map<String, Host> hosts) throws ConfigException {
-    return new RefillConfig(
+  private static ReplacementConfig parseReplacement(
+      TomlTableReader root, ReplacementConfig defaults, Map<String, Host> hosts)
+      throws ConfigException {
+    return new ReplacementConfig(
         root.hasKey("spares")
             ? root.parseStrings("spares", name -> getHost(hosts, name).address())
             : List.of(),
@@ -130,7 +131,7 @@ public final class ConfigParser {
     return hosts.computeIfAbsent(name, _ -> Host.resolve(name, null));
   }
 
-  private static ResourceLimits parseLimits(TableReader table) throws ConfigException {
+  private static ResourceLimits parseLimits(TomlTableReader table) throws ConfigException {
     table.checkKeys(
         "max_open_orders",
         "log_retention_mib",
@@ -154,13 +155,13 @@ public final class ConfigParser {
     }
   }
 
-  private static EndOfDaySchedule parseSchedule(TableReader table) throws ConfigException {
+  private static EndOfDaySchedule parseSchedule(TomlTableReader table) throws ConfigException {
     table.checkKeys("time", "zone");
     return new EndOfDaySchedule(
         table.parseString("time", LocalTime::parse), table.parseString("zone", ZoneId::of));
   }
 
-  private static Map<String, Host> parseHosts(TableReader table) throws ConfigException {
+  private static Map<String, Host> parseHosts(TomlTableReader table) throws ConfigException {
     Map<String, Host> hosts = new HashMap<>();
     for (String name : table.getKeys()) {
       hosts.put(name, parseHost(name, table.getTable(name)));
@@ -168,7 +169,7 @@ public final class ConfigParser {
     return hosts;
   }
 
-  private static Host parseHost(String name, TableReader table) throws ConfigException {
+  private static Host parseHost(String name, TomlTableReader table) throws ConfigException {
     table.checkKeys("ip", "domain");
     String domain = table.hasKey("domain") ? table.parseString("domain", String::strip) : null;
     try {
@@ -180,7 +181,7 @@ public final class ConfigParser {
     }
   }
 
-  private static PartitionConfig parsePartition(TableReader table, Map<String, Host> hosts)
+  private static PartitionConfig parsePartition(TomlTableReader table, Map<String, Host> hosts)
       throws ConfigException {
     table.checkKeys(
         Stream.concat(Role.ALL.stream().map(Role::toString), Stream.of("split"))

@@ -9,16 +9,16 @@ import java.net.InetSocketAddress;
  *
  * @param name such as {@code risk-1}, or {@code p3-risk-1} if the cluster has several partitions
  * @param address the node's UDP and TCP address
- * @param generation identifies the slot's occupant; 0 until the slot is replaced
+ * @param generation identifies the slot's instance; 0 until the slot is replaced
  */
 public record NodeConfig(
     String name, int partition, NodeId id, InetSocketAddress address, int generation) {
-  /** Describes the first occupant of a slot. */
+  /** Describes the first instance of a slot. */
   public NodeConfig(String name, int partition, NodeId id, InetSocketAddress address) {
     this(name, partition, id, address, 0);
   }
 
-  /** Names this occupant's files, which an earlier or later occupant of the slot never uses. */
+  /** Names this instance's files, which an earlier or later instance of the slot never uses. */
   public String getFileName() {
     return generation == 0 ? name : name + ".g" + generation;
   }

@@ -2,8 +2,8 @@ package dev.orderpipe.protocol.config;
 
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Ranges;
-import dev.orderpipe.protocol.slot.Assignment;
-import dev.orderpipe.protocol.slot.SlotTable;
+import dev.orderpipe.protocol.replicaIndex.Assignment;
+import dev.orderpipe.protocol.replicaIndex.SlotTable;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -24,7 +24,7 @@ public record PartitionConfig(List<InetSocketAddress> nodeAddresses, SlotTable s
     this(nodeAddresses, SlotTable.INITIAL);
   }
 
-  /** Returns the address of the slot's newest known occupant. */
+  /** Returns the address of the slot's newest known instance. */
   public InetSocketAddress getAddress(NodeId node) {
     return slotTable
         .findAssignment(node)

@@ -67,7 +67,7 @@ public final class Placement {
         hosts = balanceSlots(pool.selectHosts(role), role);
       }
       for (NodeId node : NodeId.getGroup(role)) {
-        addresses.add(hosts.get(node.slot()).addNode(node));
+        addresses.add(hosts.get(node.replicaIndex()).addNode(node));
       }
     }
     return new PartitionConfig(addresses);
@@ -89,7 +89,7 @@ public final class Placement {
 
   private static int sumSquaredSlotCounts(List<HostPool.Entry> hosts, Role role) {
     return NodeId.getGroup(role).stream()
-        .mapToInt(node -> hosts.get(node.slot()).getSlotCount(node))
+        .mapToInt(node -> hosts.get(node.replicaIndex()).getSlotCount(node))
         .map(count -> count * count)
         .sum();
   }

@@ -57,14 +57,14 @@ public final class PlacementRules {
 
   private static void checkSeparation(ClusterConfig config, NodeConfig node) {
     InetAddress host = node.address().getAddress();
-    for (NodeId peerId : NodeId.getGroup(node.id().role()).subList(0, node.id().slot())) {
+    for (NodeId peerId : NodeId.getGroup(node.id().role()).subList(0, node.id().replicaIndex())) {
       NodeConfig peer = config.getNode(node.partition(), peerId);
       InetAddress peerHost = peer.address().getAddress();
-      if (config.refill().domains().canFailTogether(host, peerHost)) {
+      if (config.replacement().domains().canFailTogether(host, peerHost)) {
         String location =
             host.equals(peerHost)
                 ? "on the same host"
-                : "both in domain " + config.refill().domains().findDomain(host);
+                : "both in domain " + config.replacement().domains().findDomain(host);
         throw new IllegalArgumentException(
             "%s and %s are %s, whose failure would leave their group without a majority"
                 .formatted(peer.name(), node.name(), location));

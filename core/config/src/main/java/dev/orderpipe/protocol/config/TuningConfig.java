@@ -57,7 +57,7 @@ public record TuningConfig(
     }
   }
 
-  static TuningConfig parseTable(TableReader table) throws ConfigException {
+  static TuningConfig parseTable(TomlTableReader table) throws ConfigException {
     table.checkKeys("profile", "spin_microseconds", "jvm_options");
     try {
       return new TuningConfig(

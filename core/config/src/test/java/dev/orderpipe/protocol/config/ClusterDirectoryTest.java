@@ -52,7 +52,7 @@ class ClusterDirectoryTest {
                 TuningConfig.ProfileName.SHARED, Duration.ofNanos(50_000), List.of("-Da=\"b\"")),
             new EndOfDaySchedule(LocalTime.of(17, 30), ZoneId.of("Asia/Tokyo")),
             Placement.placeNodesOn(hosts.subList(0, 3), 9100, 2),
-            new RefillConfig(
+            new ReplacementConfig(
                 List.of(hosts.get(3).address()),
                 Duration.ofSeconds(17),
                 9500,
@@ -99,7 +99,7 @@ class ClusterDirectoryTest {
     List<Host> rack = List.of(Host.resolve(names.get(0), "a"), Host.resolve(names.get(2), "a"));
     directory.writeConfig(
         ClusterConfig.createDefault(1, 1, 1, Placement.placeNodes(names, 9100, 1))
-            .withRefill(CONFIG.refill().withDomains(FailureDomains.of(rack))));
+            .withReplacementConfig(CONFIG.replacement().withDomains(FailureDomains.of(rack))));
 
     assertThatThrownBy(directory::readConfig)
         .hasMessageContaining("sequencer-1 and sequencer-3 are both in domain a");

@@ -88,8 +88,8 @@ class PlacementTest {
     List<PartitionConfig> partitions = Placement.placeNodesOn(hosts, 9100, partitionCount);
     ClusterConfig config =
         ClusterConfig.createDefault(1, 1, 1, partitions)
-            .withRefill(
-                RefillConfig.createDefault(partitions).withDomains(FailureDomains.of(hosts)));
+            .withReplacementConfig(
+                ReplacementConfig.createDefault(partitions).withDomains(FailureDomains.of(hosts)));
     PlacementRules.checkPlacement(config);
     return config;
   }

@@ -4,7 +4,7 @@ import dev.orderpipe.consensus.codec.RecoveryRequestDecoder;
 import dev.orderpipe.consensus.codec.RecoveryResponseDecoder;
 import dev.orderpipe.consensus.codec.StatusDecoder;
 import dev.orderpipe.consensus.recovery.AbsenceMonitor;
-import dev.orderpipe.consensus.recovery.Recovery;
+import dev.orderpipe.consensus.recovery.MemberRecovery;
 import dev.orderpipe.consensus.recovery.WitnessCheck;
 import dev.orderpipe.consensus.replication.CommitTracker;
 import dev.orderpipe.consensus.replication.LogMatcher;
@@ -29,7 +29,7 @@ final class Agreement implements MessageHandler, AutoCloseable {
   private final StatusDecoder status = new StatusDecoder();
   private final MessageValidator validator = new MessageValidator();
   private final MemberContext context;
-  private final Recovery recovery;
+  private final MemberRecovery recovery;
   private final AbsenceMonitor absences;
   private final WitnessCheck witnesses;
   private final SlownessDetector slowness;
@@ -44,7 +44,7 @@ final class Agreement implements MessageHandler, AutoCloseable {
     this.witnesses = witnesses;
     this.context = context;
     LogMatcher matcher = new LogMatcher(context);
-    recovery = new Recovery(context);
+    recovery = new MemberRecovery(context);
     absences = new AbsenceMonitor(context, recovery);
     slowness = new SlownessDetector(context);
     viewChange = new ViewChange(context, selection, slowness);
@@ -60,26 +60,26 @@ final class Agreement implements MessageHandler, AutoCloseable {
   public void onMessage(Sender sender, MessageType type, Buffer buffer, int offset, int length) {
     NodeId node = sender.getNode();
     if (node == null
-        || node.equals(NodeId.of(Role.SEQUENCER, context.members().getSelf().getSlot()))
+        || node.equals(NodeId.of(Role.SEQUENCER, context.members().getSelf().getReplicaIndex()))
         || !validator.isWellFormed(type, buffer, offset, length)) {
       context.countEvent("log_unexpected_messages_total");
       return;
     }
-    int slot = node.slot();
+    int replicaIndex = node.replicaIndex();
     switch (type) {
       case LOG_STATUS -> {
         context.clock().advanceTo(context.environment().getClock().getMonotonicNs());
-        context.members().onStatus(slot, status.wrap(buffer, offset, length, VERSION));
+        context.members().onStatus(replicaIndex, status.wrap(buffer, offset, length, VERSION));
       }
-      case LOG_REPLICATE -> replication.onEntry(slot, buffer, offset);
-      case LOG_REPAIR_REQUEST -> replication.onRepairRequest(slot, buffer, offset);
-      case LOG_REPAIR_END -> replication.onRepairEnd(slot, buffer, offset);
+      case LOG_REPLICATE -> replication.onEntry(replicaIndex, buffer, offset);
+      case LOG_REPAIR_REQUEST -> replication.onRepairRequest(replicaIndex, buffer, offset);
+      case LOG_REPAIR_END -> replication.onRepairEnd(replicaIndex, buffer, offset);
       case LOG_RECOVERY_REQUEST ->
           recovery.onRequest(
-              slot, new RecoveryRequestDecoder().wrap(buffer, offset, length, VERSION));
+              replicaIndex, new RecoveryRequestDecoder().wrap(buffer, offset, length, VERSION));
       case LOG_RECOVERY_RESPONSE ->
           recovery.onResponse(
-              slot, new RecoveryResponseDecoder().wrap(buffer, offset, length, VERSION));
+              replicaIndex, new RecoveryResponseDecoder().wrap(buffer, offset, length, VERSION));
       case WITNESS_RESPONSE ->
           witnesses.onResponse(
               node, new WitnessResponseDecoder().wrap(buffer, offset, length, VERSION));

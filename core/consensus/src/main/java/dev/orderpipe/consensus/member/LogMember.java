@@ -69,7 +69,7 @@ public final class LogMember
    * @param proofDisk memory-backed and outside {@code dataDisk}; it must not survive a reboot
    */
   public static LogMember open(
-      int slot,
+      int replicaIndex,
       LogSettings settings,
       Environment environment,
       Transport transport,
@@ -77,7 +77,8 @@ public final class LogMember
       Disk proofDisk)
       throws IOException {
     LogStore store = new LogStore(environment, settings.store(), dataDisk, proofDisk);
-    return new LogMember(MemberContext.create(slot, settings, environment, transport, store));
+    return new LogMember(
+        MemberContext.create(replicaIndex, settings, environment, transport, store));
   }
 
   /** Declares that stages consume this log, so that {@link WitnessCheck} can ask their replicas. */
@@ -143,11 +144,11 @@ public final class LogMember
   }
 
   @Override
-  public int getLeaderSlot() {
+  public int getLeaderReplicaIndex() {
     Phase phase = context.view().getPhase();
     boolean established = phase == Phase.ACTIVE || phase == Phase.CATCHING_UP;
     boolean suspected = context.members().getSelf().isSuspecting(getView());
-    return established && !suspected ? context.view().getLeaderSlot() : NO_LEADER;
+    return established && !suspected ? context.view().getLeaderReplicaIndex() : NO_LEADER;
   }
 
   @Override
@@ -203,10 +204,11 @@ public final class LogMember
   }
 
   @Override
-  public boolean isSlow(int slot) {
-    MemberStatus member = context.members().getStatus(slot);
+  public boolean isSlow(int replicaIndex) {
+    MemberStatus member = context.members().getStatus(replicaIndex);
     // The statuses of a very slow member are too late for the failure detector.
-    long latenessNs = context.members().getDetector(slot).getLatenessNs(context.clock().getNowNs());
+    long latenessNs =
+        context.members().getDetector(replicaIndex).getLatenessNs(context.clock().getNowNs());
     return member.isSlow()
         && (context.members().isResponsive(member) || latenessNs < MAX_SLOW_MEMBER_LATENESS_NS);
   }
@@ -230,8 +232,8 @@ public final class LogMember
   }
 
   @Override
-  public void setExcluded(int slot, boolean excluded) {
-    selection.setExcluded(slot, excluded);
+  public void setExcluded(int replicaIndex, boolean excluded) {
+    selection.setExcluded(replicaIndex, excluded);
   }
 
   @Override

@@ -5,8 +5,8 @@ import dev.orderpipe.consensus.codec.RepairRequestDecoder;
 import dev.orderpipe.consensus.codec.ReplicateDecoder;
 import dev.orderpipe.consensus.recovery.StateTransfer;
 import dev.orderpipe.consensus.recovery.WitnessCheck;
+import dev.orderpipe.consensus.replication.EntryRequester;
 import dev.orderpipe.consensus.replication.LogMatcher;
-import dev.orderpipe.consensus.replication.RepairRequester;
 import dev.orderpipe.consensus.replication.RepairResponder;
 import dev.orderpipe.consensus.state.MemberContext;
 import dev.orderpipe.consensus.state.MemberStatus;
@@ -27,7 +27,7 @@ final class Replication implements AutoCloseable {
   private final Entry entry = new Entry();
   private final ViewState view;
   private final LogMatcher matcher;
-  private final RepairRequester requester;
+  private final EntryRequester requester;
   private final RepairResponder responder;
   private final TailMerge tailMerge;
   private final StateTransfer stateTransfer;
@@ -36,7 +36,7 @@ final class Replication implements AutoCloseable {
   Replication(MemberContext context, LogMatcher matcher, WitnessCheck witnesses) {
     this.matcher = matcher;
     view = context.view();
-    requester = new RepairRequester(context);
+    requester = new EntryRequester(context);
     responder = new RepairResponder(context);
     VoterSelection voterSelection = new VoterSelection(context);
     tailMerge = new TailMerge(context, requester, voterSelection);
@@ -44,25 +44,26 @@ final class Replication implements AutoCloseable {
     viewStart = new ViewStart(context, matcher, tailMerge, voterSelection, witnesses);
   }
 
-  void onEntry(int slot, Buffer buffer, int offset) {
+  void onEntry(int replicaIndex, Buffer buffer, int offset) {
     if (replicate.wrap(buffer, offset, ReplicateDecoder.BLOCK_LENGTH, VERSION).view()
         == view.getNumber()) {
       entry.wrap(buffer, offset + ReplicateDecoder.BLOCK_LENGTH);
-      matcher.onEntry(slot, entry);
-      tailMerge.onEntry(slot, entry);
+      matcher.onEntry(replicaIndex, entry);
+      tailMerge.onEntry(replicaIndex, entry);
     }
   }
 
-  void onRepairRequest(int slot, Buffer buffer, int offset) {
+  void onRepairRequest(int replicaIndex, Buffer buffer, int offset) {
     responder.onRequest(
-        slot, repairRequest.wrap(buffer, offset, RepairRequestDecoder.BLOCK_LENGTH, VERSION));
+        replicaIndex,
+        repairRequest.wrap(buffer, offset, RepairRequestDecoder.BLOCK_LENGTH, VERSION));
   }
 
-  void onRepairEnd(int slot, Buffer buffer, int offset) {
+  void onRepairEnd(int replicaIndex, Buffer buffer, int offset) {
     if (repairEnd.wrap(buffer, offset, RepairEndDecoder.BLOCK_LENGTH, VERSION).view()
         == view.getNumber()) {
-      requester.onRepairEnd(slot, repairEnd);
-      tailMerge.onRepairEnd(slot, repairEnd);
+      requester.onRepairEnd(replicaIndex, repairEnd);
+      tailMerge.onRepairEnd(replicaIndex, repairEnd);
     }
   }
 

@@ -73,7 +73,7 @@ final class StatusPublisher {
 
   private boolean isReceiptDue() {
     return acknowledgesReceipts
-        && !context.view().isLeaderSlot()
+        && !context.view().isDesignatedLeader()
         && store.getLog().getLastIndex() != self.getLastIndex();
   }
 
@@ -83,8 +83,8 @@ final class StatusPublisher {
     MemberStatus second = context.members().getSecondPeer();
     return Math.min(first.getFields().durableIndex(), second.getFields().durableIndex())
             >= store.getLog().getDurableIndex()
-        && first.isReceivingFrom(second.getSlot())
-        && second.isReceivingFrom(first.getSlot());
+        && first.isReceivingFrom(second.getReplicaIndex())
+        && second.isReceivingFrom(first.getReplicaIndex());
   }
 
   private void encodeVote(Vote vote) {
@@ -118,16 +118,17 @@ final class StatusPublisher {
 
   private void encodeHealth(boolean suspecting, boolean replaying) {
     Members members = context.members();
-    int responsiveSlots = 0;
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      responsiveSlots |= members.isResponsive(members.getStatus(slot)) ? 1 << slot : 0;
+    int responsiveReplicas = 0;
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      responsiveReplicas |=
+          members.isResponsive(members.getStatus(replicaIndex)) ? 1 << replicaIndex : 0;
     }
     long stallNs = context.clock().getNowNs() - store.getLastProgressNs();
     members.getDelayMeter().encodeDelays(encoder);
     encoder
         .statusNumber(self.getFields().statusNumber() + 1)
         .heartbeatIntervalNs(context.clock().scheduleTick(context.environment().getClock()))
-        .responsiveSlots((short) responsiveSlots)
+        .responsiveReplicas((short) responsiveReplicas)
         .flags()
         .suspecting(suspecting)
         .replaying(replaying)

@@ -24,12 +24,12 @@ public final class AbsenceMonitor {
   private final MemberContext context;
   private final ViewState view;
   private final Members members;
-  private final Recovery recovery;
+  private final MemberRecovery recovery;
   private final PauseDetector pauses;
   private long isolationDeadlineNs = Long.MAX_VALUE;
   private long trustDeadlineNs = Long.MAX_VALUE;
 
-  public AbsenceMonitor(MemberContext context, Recovery recovery) {
+  public AbsenceMonitor(MemberContext context, MemberRecovery recovery) {
     this.context = context;
     this.recovery = recovery;
     view = context.view();
@@ -65,7 +65,7 @@ public final class AbsenceMonitor {
   }
 
   private boolean isAheadOfOwnLeadership(MemberStatus peer) {
-    return view.isLeaderSlot()
+    return view.isDesignatedLeader()
         && view.getPhase() == Phase.ACTIVE
         && peer.isActiveIn(view.getNumber())
         && peer.getLastIndex() > context.getLog().getLastIndex();

@@ -82,13 +82,13 @@ final class FetchQueue implements AutoCloseable {
   }
 
   /** Requires {@link #hasCapacity}. A failure also discards the later fetches. */
-  void startFetch(int slot, TransferRequest request, Consumer<IOException> onFailure) {
+  void startFetch(int replicaIndex, TransferRequest request, Consumer<IOException> onFailure) {
     Fetch fetch = idleFetches.pop();
     fetch.startNs = context.clock().getNowNs();
     fetch.result = null;
     queuedFetches.add(fetch);
     fetch.worker.submit(
-        () -> context.transferClient().fetchCommitted(slot, request, fetch.buffer),
+        () -> context.transferClient().fetchCommitted(replicaIndex, request, fetch.buffer),
         result -> {
           fetch.result = result;
           if (!queuedFetches.contains(fetch)) {

@@ -34,7 +34,7 @@ public final class StateTransfer implements AutoCloseable {
   private final FetchQueue fetches;
   private long nextFetchNs;
   private long entriesPerChunk = MAX_REPAIRED_ENTRIES;
-  private int failedSlot = -1;
+  private int failedReplicaIndex = -1;
 
   public StateTransfer(MemberContext context, LogMatcher matcher) {
     this.context = context;
@@ -92,9 +92,9 @@ public final class StateTransfer implements AutoCloseable {
 
   private boolean canSupply(MemberStatus peer, long index) {
     StatusDecoder fields = peer.getFields();
-    return peer.getSlot() != failedSlot
+    return peer.getReplicaIndex() != failedReplicaIndex
         && context.members().isResponsive(peer)
-        && peer.isReceivingFrom(context.members().getSelf().getSlot())
+        && peer.isReceivingFrom(context.members().getSelf().getReplicaIndex())
         && !fields.flags().diskStalled()
         && Math.min(fields.commitIndex(), fields.durableIndex()) >= index;
   }
@@ -111,7 +111,7 @@ public final class StateTransfer implements AutoCloseable {
         canSupply(other, firstIndex) && otherBaseIndex <= Math.max(sourceBaseIndex, firstIndex - 1);
     // Two members must keep the log since the fallback checkpoint, so only one may skip it.
     boolean maySkip = hasTwoDonors && otherBaseIndex == sourceBaseIndex;
-    int slot = hasTwoDonors ? other.getSlot() : source.getSlot();
+    int replicaIndex = hasTwoDonors ? other.getReplicaIndex() : source.getReplicaIndex();
     context.countEvent("log_transfer_requests_total");
     TransferRequest request =
         new TransferRequest(
@@ -120,13 +120,17 @@ public final class StateTransfer implements AutoCloseable {
             fetches.countTrailingFetches(),
             maySkip ? firstIndex + MIN_SKIPPED_ENTRIES : Long.MAX_VALUE);
     fetches.startFetch(
-        slot,
+        replicaIndex,
         request,
         failure -> {
-          LOG.debug("Cannot fetch entry {} from slot {}: {}", firstIndex, slot, failure.toString());
+          LOG.debug(
+              "Cannot fetch entry {} from slot {}: {}",
+              firstIndex,
+              replicaIndex,
+              failure.toString());
           context.countEvent("log_transfer_failures_total");
           // A request that skips chunks can also pass the end of a working log.
-          failedSlot = request.skippedChunks() == 0 ? slot : failedSlot;
+          failedReplicaIndex = request.skippedChunks() == 0 ? replicaIndex : failedReplicaIndex;
           nextFetchNs = context.clock().getNowNs() + RETRY_DELAY_NS;
         });
   }

@@ -123,7 +123,7 @@ public final class WitnessCheck {
 
   private boolean isConfirmed(WitnessRequirement requirement) {
     for (NodeId replica : REPLICAS) {
-      NodeId peer = NodeId.of(replica.role(), (replica.slot() + 1) % NodeId.GROUP_SIZE);
+      NodeId peer = NodeId.of(replica.role(), (replica.replicaIndex() + 1) % NodeId.GROUP_SIZE);
       if (requirement.isMetBy(getConfirmation(replica), getConfirmation(peer))) {
         return true;
       }
@@ -146,7 +146,7 @@ public final class WitnessCheck {
   private boolean isContradictedBy(NodeId replica) {
     WitnessResponse response = responses[replica.index()];
     return (response != null && reports.contradictsLog(replica, response))
-        || (context.view().isLeaderSlot()
+        || (context.view().isDesignatedLeader()
             && (reports.isContradictedBy(replica) || supersededReports.isContradictedBy(replica)));
   }
 
@@ -184,7 +184,7 @@ public final class WitnessCheck {
   private void sendRequestIfNeeded() {
     ViewState view = context.view();
     boolean joining = view.getPhase() != Phase.HANDSHAKE && view.getPhase() != Phase.ACTIVE;
-    if (hasStages && joining && (view.isLeaderSlot() || view.wasAbsent())) {
+    if (hasStages && joining && (view.isDesignatedLeader() || view.wasAbsent())) {
       context.messenger().broadcastWitnessRequest(nonce);
     }
   }

@@ -48,7 +48,7 @@ public final class CommitTracker {
     if (view.getPhase() != Phase.ACTIVE) {
       return log.getCommitIndex();
     }
-    if (!view.isLeaderSlot()) {
+    if (!view.isDesignatedLeader()) {
       return matcher.getMatchedIndex();
     }
     long receivedIndex =
@@ -63,8 +63,8 @@ public final class CommitTracker {
         : 0;
   }
 
-  private long getMark(int slot) {
-    MemberStatus member = members.getStatus(slot);
+  private long getMark(int replicaIndex) {
+    MemberStatus member = members.getStatus(replicaIndex);
     if (!member.isActiveIn(view.getNumber())) {
       return 0;
     }
@@ -73,7 +73,7 @@ public final class CommitTracker {
       check(
           log.getDigest(index) == member.getFields().durableDigest(),
           "the logs of one view are equal",
-          slot,
+          replicaIndex,
           index);
     }
     return index;
@@ -81,7 +81,7 @@ public final class CommitTracker {
 
   /** Returns the index through which the local log is known to be that of the current view. */
   private long getVerifiedIndex() {
-    return view.isLeaderSlot() && view.getPhase() == Phase.ACTIVE
+    return view.isDesignatedLeader() && view.getPhase() == Phase.ACTIVE
         ? log.getLastIndex()
         : matcher.getMatchedIndex();
   }

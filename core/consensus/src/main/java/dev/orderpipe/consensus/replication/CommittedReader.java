@@ -67,7 +67,7 @@ public final class CommittedReader implements AutoCloseable {
               context
                   .transferClient()
                   .fetchCommitted(
-                      peer.getSlot(), new TransferRequest(firstIndex, maxIndex), buffer);
+                      peer.getReplicaIndex(), new TransferRequest(firstIndex, maxIndex), buffer);
           // A peer that has skipped to a resume point has a later base than the other one.
           if (result instanceof Transfer.Entries) {
             break;

@@ -61,10 +61,12 @@ public final class LogMatcher {
     return contained;
   }
 
-  /** Handles an entry that {@code slot} sent in the current view. */
-  public void onEntry(int slot, Entry entry) {
+  /** Handles an entry that {@code replicaIndex} sent in the current view. */
+  public void onEntry(int replicaIndex, Entry entry) {
     long nextIndex = getMatchedIndex() + 1;
-    if (source == null || slot != source.getSlot() || entry.getIndex() < nextIndex) {
+    if (source == null
+        || replicaIndex != source.getReplicaIndex()
+        || entry.getIndex() < nextIndex) {
       return;
     }
     if (entry.getIndex() == nextIndex && tryAccept(entry)) {

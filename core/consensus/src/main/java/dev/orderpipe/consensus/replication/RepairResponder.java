@@ -20,17 +20,17 @@ public final class RepairResponder {
     resentEntries = context.registerMetric("log_resent_entries_total");
   }
 
-  public void onRequest(int slot, RepairRequestDecoder request) {
-    if (!isSourceFor(slot, request.view())) {
+  public void onRequest(int replicaIndex, RepairRequestDecoder request) {
+    if (!isSourceFor(replicaIndex, request.view())) {
       return;
     }
     // A follower that is not active yet requests the view's initial log, which is no loss.
-    if (context.view().isLeaderSlot()
-        && context.members().getStatus(slot).isActiveIn(request.view())) {
+    if (context.view().isDesignatedLeader()
+        && context.members().getStatus(replicaIndex).isActiveIn(request.view())) {
       context
           .lossLimit()
           .recordRepairRequest(
-              slot,
+              replicaIndex,
               !hasTwoFollowers(),
               request.firstIndex(),
               context.getLog().getCommitIndex(),
@@ -45,12 +45,14 @@ public final class RepairResponder {
       if (entry == null) {
         break;
       }
-      context.messenger().sendEntry(slot, request.view(), entry);
+      context.messenger().sendEntry(replicaIndex, request.view(), entry);
       budgetBytes -= entry.getLength();
       entryCount++;
     }
     resentEntries.addAndGet(entryCount);
-    context.messenger().sendRepairEnd(slot, request.view(), request.firstIndex(), entryCount);
+    context
+        .messenger()
+        .sendRepairEnd(replicaIndex, request.view(), request.firstIndex(), entryCount);
   }
 
   private boolean hasTwoFollowers() {
@@ -60,18 +62,20 @@ public final class RepairResponder {
         && members.isFollowing(members.getSecondPeer(), view);
   }
 
-  private boolean isSourceFor(int slot, long requestView) {
+  private boolean isSourceFor(int replicaIndex, long requestView) {
     ViewState view = context.view();
     return requestView == view.getNumber()
-        && (view.isLeaderSlot()
+        && (view.isDesignatedLeader()
             ? view.getPhase() == Phase.ACTIVE
-            : view.getPhase() == Phase.VIEW_CHANGE && slot == view.getLeaderSlot());
+            : view.getPhase() == Phase.VIEW_CHANGE && replicaIndex == view.getLeaderReplicaIndex());
   }
 
   private @Nullable Entry findEntry(long index) {
     LocalLog log = context.getLog();
     if (index > log.getLastIndex()) {
-      return context.view().isLeaderSlot() ? null : context.reorderBuffer().findEntry(index, 0);
+      return context.view().isDesignatedLeader()
+          ? null
+          : context.reorderBuffer().findEntry(index, 0);
     }
     return log.isCached(index) ? log.getEntry(index) : null;
   }

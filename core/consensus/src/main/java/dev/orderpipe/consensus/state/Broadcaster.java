@@ -123,6 +123,6 @@ public final class Broadcaster {
   }
 
   private Outbox getOutbox(MemberStatus peer) {
-    return transport.getOutbox(NodeId.of(Role.SEQUENCER, peer.getSlot()));
+    return transport.getOutbox(NodeId.of(Role.SEQUENCER, peer.getReplicaIndex()));
   }
 }

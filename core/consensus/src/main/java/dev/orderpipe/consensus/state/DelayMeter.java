@@ -18,13 +18,13 @@ public final class DelayMeter {
   /** A longer round trip is a pause, which the failure detector handles. */
   private static final int MAX_ROUND_TRIP_MICROS = 1_000_000;
 
-  /** By slot: the peer's latest send time minus the local time of its arrival. */
+  /** By replica index: the peer's latest send time minus the local time of its arrival. */
   private final int[] clockOffsetsMicros = new int[NodeId.GROUP_SIZE];
 
   private final long[] roundTripSumsMicros = new long[NodeId.GROUP_SIZE];
   private final long[] squareSums = new long[NodeId.GROUP_SIZE];
   private final int[] roundTripsMicros = new int[NodeId.GROUP_SIZE];
-  private final int ownSlot;
+  private final int ownReplicaIndex;
   private final Clock clock;
   private final AtomicLong totalWriteCount;
   private final AtomicLong totalWriteNs;
@@ -33,30 +33,31 @@ public final class DelayMeter {
   private long previousWriteNs;
   private int syncMicros;
 
-  DelayMeter(int ownSlot, Environment environment) {
-    this.ownSlot = ownSlot;
+  DelayMeter(int ownReplicaIndex, Environment environment) {
+    this.ownReplicaIndex = ownReplicaIndex;
     clock = environment.getClock();
     totalWriteCount = environment.getMetrics().register("log_writes_total");
     totalWriteNs = environment.getMetrics().register("log_write_nanoseconds_total");
   }
 
-  /** Takes the status that has just arrived from the member in {@code slot}. */
-  void recordStatus(int slot, StatusDecoder status, long ownIncarnation) {
+  /** Takes the status that has just arrived from the member at {@code replicaIndex}. */
+  void recordStatus(int replicaIndex, StatusDecoder status, long ownIncarnation) {
     int nowMicros = getNowMicros();
-    clockOffsetsMicros[slot] = status.sendTimeMicros() - nowMicros;
-    if (MemberStatus.isReceivingFrom(status, ownSlot)
-        && status.incarnations(ownSlot) == ownIncarnation) {
-      int elapsedMicros = nowMicros - status.echoTimesMicros(ownSlot);
+    clockOffsetsMicros[replicaIndex] = status.sendTimeMicros() - nowMicros;
+    if (MemberStatus.isReceivingFrom(status, ownReplicaIndex)
+        && status.incarnations(ownReplicaIndex) == ownIncarnation) {
+      int elapsedMicros = nowMicros - status.echoTimesMicros(ownReplicaIndex);
       long roundTripMicros = Math.clamp(elapsedMicros, 1, MAX_ROUND_TRIP_MICROS);
-      roundTripSumsMicros[slot] += roundTripMicros;
-      squareSums[slot] += roundTripMicros * roundTripMicros;
+      roundTripSumsMicros[replicaIndex] += roundTripMicros;
+      squareSums[replicaIndex] += roundTripMicros * roundTripMicros;
     }
   }
 
   /** Replaces the published means by those of the samples since the previous call. */
   public void closeWindow() {
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      roundTripsMicros[slot] = (int) (squareSums[slot] / Math.max(1, roundTripSumsMicros[slot]));
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      roundTripsMicros[replicaIndex] =
+          (int) (squareSums[replicaIndex] / Math.max(1, roundTripSumsMicros[replicaIndex]));
     }
     Arrays.fill(roundTripSumsMicros, 0);
     Arrays.fill(squareSums, 0);
@@ -68,7 +69,7 @@ public final class DelayMeter {
   }
 
   public int getRoundTripMicros(MemberStatus peer) {
-    return roundTripsMicros[peer.getSlot()];
+    return roundTripsMicros[peer.getReplicaIndex()];
   }
 
   public int getSyncMicros() {
@@ -78,9 +79,9 @@ public final class DelayMeter {
   public void encodeDelays(StatusEncoder status) {
     int nowMicros = getNowMicros();
     status.sendTimeMicros(nowMicros).syncMicros(syncMicros);
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      status.echoTimesMicros(slot, nowMicros + clockOffsetsMicros[slot]);
-      status.roundTripsMicros(slot, roundTripsMicros[slot]);
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      status.echoTimesMicros(replicaIndex, nowMicros + clockOffsetsMicros[replicaIndex]);
+      status.roundTripsMicros(replicaIndex, roundTripsMicros[replicaIndex]);
     }
   }
 

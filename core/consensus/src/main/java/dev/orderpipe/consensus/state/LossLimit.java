@@ -16,11 +16,11 @@ public final class LossLimit {
   private static final int MAX_UNCOMMITTED_ENTRIES = 16;
   private static final long DURATION_NS = 5_000_000_000L;
 
-  // By slot: the first index of the latest repair request, and how often it was requested.
+  // By replica index: the first index of the latest repair request, and how often it was requested.
   private final long[] requestedIndexes = new long[NodeId.GROUP_SIZE];
   private final long[] requestCounts = new long[NodeId.GROUP_SIZE];
 
-  /** By slot: the time until which the follower counts as lossy. */
+  /** By replica index: the time until which the follower counts as lossy. */
   private final long[] lossEndsNs = new long[NodeId.GROUP_SIZE];
 
   private final int datagramPayloadBytes;
@@ -35,23 +35,24 @@ public final class LossLimit {
 
   /** Ignores a committed entry, because one lossy follower must not slow the group down. */
   public void recordRepairRequest(
-      int slot, boolean isOnlyFollower, long index, long commitIndex, long nowNs) {
-    requestCounts[slot] = index == requestedIndexes[slot] ? requestCounts[slot] + 1 : 1;
-    requestedIndexes[slot] = index;
+      int replicaIndex, boolean isOnlyFollower, long index, long commitIndex, long nowNs) {
+    requestCounts[replicaIndex] =
+        index == requestedIndexes[replicaIndex] ? requestCounts[replicaIndex] + 1 : 1;
+    requestedIndexes[replicaIndex] = index;
     if (index <= commitIndex) {
       return;
     }
-    lossEndsNs[slot] = nowNs + DURATION_NS;
+    lossEndsNs[replicaIndex] = nowNs + DURATION_NS;
     long endNs =
         isOnlyFollower
-            ? lossEndsNs[slot]
+            ? lossEndsNs[replicaIndex]
             : NodeId.getMajorityMark(lossEndsNs[0], lossEndsNs[1], lossEndsNs[2]);
     if (nowNs >= congestionEndNs && nowNs < endNs) {
       congestionCount.incrementAndGet();
     }
     congestionEndNs = endNs;
-    if (requestCounts[slot] >= MIN_REQUEST_COUNT) {
-      smallEntriesEndNs = lossEndsNs[slot];
+    if (requestCounts[replicaIndex] >= MIN_REQUEST_COUNT) {
+      smallEntriesEndNs = lossEndsNs[replicaIndex];
     }
   }
 

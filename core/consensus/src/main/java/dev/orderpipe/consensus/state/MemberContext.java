@@ -24,17 +24,21 @@ public record MemberContext(
     TransferClient transferClient) {
 
   public static MemberContext create(
-      int slot,
+      int replicaIndex,
       LogSettings settings,
       Environment environment,
       Transport transport,
       LogStore store) {
     ProtocolClock clock =
         new ProtocolClock(environment.getClock().getMonotonicNs(), settings.heartbeatInterval());
-    ViewState view = new ViewState(slot, store.getVotes(), environment.getMetrics());
+    ViewState view = new ViewState(replicaIndex, store.getVotes(), environment.getMetrics());
     Members members =
         new Members(
-            slot, store.getVotes(), clock, settings.detection(), new DelayMeter(slot, environment));
+            replicaIndex,
+            store.getVotes(),
+            clock,
+            settings.detection(),
+            new DelayMeter(replicaIndex, environment));
     Messenger messenger = new Messenger(transport);
     return new MemberContext(
         settings,

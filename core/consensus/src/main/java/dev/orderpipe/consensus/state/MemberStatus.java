@@ -12,14 +12,14 @@ public final class MemberStatus {
   private final Buffer buffer = new Buffer(StatusDecoder.BLOCK_LENGTH);
   private final StatusDecoder fields =
       new StatusDecoder().wrap(buffer, 0, StatusDecoder.BLOCK_LENGTH, StatusDecoder.SCHEMA_VERSION);
-  private final int slot;
+  private final int replicaIndex;
 
-  MemberStatus(int slot) {
-    this.slot = slot;
+  MemberStatus(int replicaIndex) {
+    this.replicaIndex = replicaIndex;
   }
 
-  public int getSlot() {
-    return slot;
+  public int getReplicaIndex() {
+    return replicaIndex;
   }
 
   public Buffer getBuffer() {
@@ -35,7 +35,7 @@ public final class MemberStatus {
   }
 
   public long getIncarnation() {
-    return fields.incarnations(slot);
+    return fields.incarnations(replicaIndex);
   }
 
   public long getView() {
@@ -87,12 +87,12 @@ public final class MemberStatus {
     return fields.view() == view && fields.flags().suspecting();
   }
 
-  public boolean isReceivingFrom(int senderSlot) {
-    return isReceivingFrom(fields, senderSlot);
+  public boolean isReceivingFrom(int senderReplicaIndex) {
+    return isReceivingFrom(fields, senderReplicaIndex);
   }
 
-  static boolean isReceivingFrom(StatusDecoder status, int senderSlot) {
-    return (status.responsiveSlots() & (1 << senderSlot)) != 0;
+  static boolean isReceivingFrom(StatusDecoder status, int senderReplicaIndex) {
+    return (status.responsiveReplicas() & (1 << senderReplicaIndex)) != 0;
   }
 
   public LogRank getRank() {
@@ -106,6 +106,6 @@ public final class MemberStatus {
 
   @Override
   public String toString() {
-    return NodeId.of(Role.SEQUENCER, slot).toString();
+    return NodeId.of(Role.SEQUENCER, replicaIndex).toString();
   }
 }

@@ -21,13 +21,13 @@ public final class Members {
       IntStream.range(0, NodeId.GROUP_SIZE).mapToObj(MemberStatus::new).toList();
   private final List<FailureDetector> detectors;
   private final DelayMeter delayMeter;
-  private final int ownSlot;
+  private final int ownReplicaIndex;
   private final VoteStore votes;
   private final ProtocolClock clock;
   private boolean joinedActiveGroup;
 
   Members(
-      int ownSlot,
+      int ownReplicaIndex,
       VoteStore votes,
       ProtocolClock clock,
       DetectionSettings detection,
@@ -35,7 +35,7 @@ public final class Members {
     detectors =
         Stream.generate(() -> new FailureDetector(detection)).limit(NodeId.GROUP_SIZE).toList();
     this.delayMeter = delayMeter;
-    this.ownSlot = ownSlot;
+    this.ownReplicaIndex = ownReplicaIndex;
     this.votes = votes;
     this.clock = clock;
   }
@@ -44,20 +44,20 @@ public final class Members {
     return statuses;
   }
 
-  public MemberStatus getStatus(int slot) {
-    return statuses.get(slot);
+  public MemberStatus getStatus(int replicaIndex) {
+    return statuses.get(replicaIndex);
   }
 
   public MemberStatus getSelf() {
-    return statuses.get(ownSlot);
+    return statuses.get(ownReplicaIndex);
   }
 
   public MemberStatus getFirstPeer() {
-    return statuses.get((ownSlot + 1) % NodeId.GROUP_SIZE);
+    return statuses.get((ownReplicaIndex + 1) % NodeId.GROUP_SIZE);
   }
 
   public MemberStatus getSecondPeer() {
-    return statuses.get((ownSlot + 2) % NodeId.GROUP_SIZE);
+    return statuses.get((ownReplicaIndex + 2) % NodeId.GROUP_SIZE);
   }
 
   public MemberStatus getOtherPeer(MemberStatus peer) {
@@ -72,19 +72,21 @@ public final class Members {
     return delayMeter;
   }
 
-  public FailureDetector getDetector(int slot) {
-    return detectors.get(slot);
+  public FailureDetector getDetector(int replicaIndex) {
+    return detectors.get(replicaIndex);
   }
 
   public boolean isResponsive(MemberStatus member) {
-    return member.getSlot() == ownSlot
-        || (member.isPublished() && !getDetector(member.getSlot()).isSilent(clock.getNowNs()));
+    return member.getReplicaIndex() == ownReplicaIndex
+        || (member.isPublished()
+            && !getDetector(member.getReplicaIndex()).isSilent(clock.getNowNs()));
   }
 
   /** Returns whether {@code member} is responsive, and has heard from this incarnation. */
   public boolean isInContact(MemberStatus member) {
     return isResponsive(member)
-        && member.getFields().incarnations(ownSlot) == votes.getVote().incarnations().get(ownSlot);
+        && member.getFields().incarnations(ownReplicaIndex)
+            == votes.getVote().incarnations().get(ownReplicaIndex);
   }
 
   public boolean hasFollower(long view) {
@@ -100,27 +102,27 @@ public final class Members {
     return joinedActiveGroup && clock.getNowNs() < WARM_UP_NS;
   }
 
-  public void onStatus(int slot, StatusDecoder received) {
-    MemberStatus status = statuses.get(slot);
-    long incarnation = received.incarnations(slot);
-    long knownIncarnation = votes.getVote().incarnations().get(slot);
+  public void onStatus(int replicaIndex, StatusDecoder received) {
+    MemberStatus status = statuses.get(replicaIndex);
+    long incarnation = received.incarnations(replicaIndex);
+    long knownIncarnation = votes.getVote().incarnations().get(replicaIndex);
     boolean sameIncarnation = incarnation == status.getIncarnation();
     if (Incarnations.isSuperseded(incarnation, knownIncarnation)) {
       return;
     }
     // Under jitter, the statuses that arrive in order are those with the shortest delays.
-    delayMeter.recordStatus(slot, received, getSelf().getIncarnation());
+    delayMeter.recordStatus(replicaIndex, received, getSelf().getIncarnation());
     if (sameIncarnation && received.statusNumber() <= status.getFields().statusNumber()) {
       return;
     }
     if (incarnation > knownIncarnation) {
-      votes.setVote(votes.getVote().withIncarnation(slot, incarnation));
+      votes.setVote(votes.getVote().withIncarnation(replicaIndex, incarnation));
     }
     joinedActiveGroup |= !status.isPublished() && received.phase() == Phase.ACTIVE;
     status
         .getBuffer()
         .putBytes(0, received.buffer(), received.offset(), StatusDecoder.BLOCK_LENGTH);
-    getDetector(slot)
+    getDetector(replicaIndex)
         .recordArrival(clock.getNowNs(), received.heartbeatIntervalNs(), sameIncarnation);
   }
 }

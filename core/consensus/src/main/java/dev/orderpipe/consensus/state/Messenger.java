@@ -42,12 +42,12 @@ public final class Messenger {
     entry.copyTo(outbox.getBuffer(), offset + ReplicateEncoder.BLOCK_LENGTH);
   }
 
-  public void sendEntry(int slot, long view, Entry entry) {
-    appendEntry(getOutbox(slot), view, entry, /* avoidsFragmentation= */ true);
+  public void sendEntry(int replicaIndex, long view, Entry entry) {
+    appendEntry(getOutbox(replicaIndex), view, entry, /* avoidsFragmentation= */ true);
   }
 
-  public void sendRepairRequest(int slot, long view, long firstIndex, long lastIndex) {
-    Outbox outbox = getOutbox(slot);
+  public void sendRepairRequest(int replicaIndex, long view, long firstIndex, long lastIndex) {
+    Outbox outbox = getOutbox(replicaIndex);
     int offset = outbox.claim(MessageType.LOG_REPAIR_REQUEST, RepairRequestEncoder.BLOCK_LENGTH);
     repairRequest
         .wrap(outbox.getBuffer(), offset)
@@ -56,8 +56,8 @@ public final class Messenger {
         .lastIndex(lastIndex);
   }
 
-  public void sendRepairEnd(int slot, long view, long firstIndex, int entryCount) {
-    Outbox outbox = getOutbox(slot);
+  public void sendRepairEnd(int replicaIndex, long view, long firstIndex, int entryCount) {
+    Outbox outbox = getOutbox(replicaIndex);
     int offset = outbox.claim(MessageType.LOG_REPAIR_END, RepairEndEncoder.BLOCK_LENGTH);
     repairEnd
         .wrap(outbox.getBuffer(), offset)
@@ -89,8 +89,8 @@ public final class Messenger {
         .commitDigest(commitDigest);
   }
 
-  public void sendRecoveryResponse(int slot, long nonce, long knownIncarnation) {
-    Outbox outbox = getOutbox(slot);
+  public void sendRecoveryResponse(int replicaIndex, long nonce, long knownIncarnation) {
+    Outbox outbox = getOutbox(replicaIndex);
     int offset =
         outbox.claim(MessageType.LOG_RECOVERY_RESPONSE, RecoveryResponseEncoder.BLOCK_LENGTH);
     new RecoveryResponseEncoder()
@@ -104,7 +104,7 @@ public final class Messenger {
     return new WitnessRequestEncoder().wrap(outbox.getBuffer(), offset).nonce(nonce);
   }
 
-  private Outbox getOutbox(int slot) {
-    return transport.getOutbox(NodeId.of(Role.SEQUENCER, slot));
+  private Outbox getOutbox(int replicaIndex) {
+    return transport.getOutbox(NodeId.of(Role.SEQUENCER, replicaIndex));
   }
 }

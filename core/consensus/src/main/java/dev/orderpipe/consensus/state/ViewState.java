@@ -13,12 +13,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** This member's view and its phase in that view. The leader of view v has slot v mod 3. */
+/**
+ * This member's view and its phase in that view. The leader of view v has replica index v mod 3.
+ */
 public final class ViewState {
   private static final Logger LOG = LoggerFactory.getLogger(ViewState.class);
 
   private final List<Runnable> resetActions = new ArrayList<>();
-  private final int slot;
+  private final int replicaIndex;
   private final VoteStore votes;
   private final Metrics metrics;
   private Phase phase = Phase.HANDSHAKE;
@@ -26,18 +28,18 @@ public final class ViewState {
   private boolean restarted = true;
   private boolean isolated;
 
-  ViewState(int slot, VoteStore votes, Metrics metrics) {
-    this.slot = slot;
+  ViewState(int replicaIndex, VoteStore votes, Metrics metrics) {
+    this.replicaIndex = replicaIndex;
     this.votes = votes;
     this.metrics = metrics;
   }
 
-  public static int getLeaderSlot(long view) {
+  public static int getLeaderReplicaIndex(long view) {
     return (int) (view % NodeId.GROUP_SIZE);
   }
 
-  public int getLeaderSlot() {
-    return getLeaderSlot(getNumber());
+  public int getLeaderReplicaIndex() {
+    return getLeaderReplicaIndex(getNumber());
   }
 
   public long getNumber() {
@@ -62,15 +64,18 @@ public final class ViewState {
     return restarted || isolated;
   }
 
-  public boolean isLeaderSlot() {
-    return getLeaderSlot() == slot;
+  public boolean isDesignatedLeader() {
+    return getLeaderReplicaIndex() == replicaIndex;
   }
 
   public boolean isLeading() {
-    return phase == Phase.ACTIVE && isLeaderSlot() && abdicationCause == null;
+    return phase == Phase.ACTIVE && isDesignatedLeader() && abdicationCause == null;
   }
 
-  /** Returns why this member does not lead the view although it has the leader's slot, or null. */
+  /**
+   * Returns why this member does not lead the view although it has the leader's replica index, or
+   * null.
+   */
   public @Nullable String getAbdicationCause() {
     return abdicationCause;
   }
@@ -123,7 +128,7 @@ public final class ViewState {
   }
 
   public void abdicate(String cause) {
-    if (isLeaderSlot() && abdicationCause == null) {
+    if (isDesignatedLeader() && abdicationCause == null) {
       abdicationCause = cause;
       metrics.register("log_abdications_total").incrementAndGet();
       LOG.info("Giving up view {}: {}", getNumber(), cause);
@@ -132,7 +137,7 @@ public final class ViewState {
 
   private void rejoinView(long view, String leaderAbdicationCause) {
     resetTo(view, Phase.VIEW_CHANGE);
-    abdicationCause = isLeaderSlot() ? leaderAbdicationCause : null;
+    abdicationCause = isDesignatedLeader() ? leaderAbdicationCause : null;
   }
 
   private void resetTo(long view, Phase newPhase) {
@@ -146,6 +151,6 @@ public final class ViewState {
   }
 
   private NodeId getLeaderName() {
-    return NodeId.of(Role.SEQUENCER, getLeaderSlot());
+    return NodeId.of(Role.SEQUENCER, getLeaderReplicaIndex());
   }
 }

@@ -32,7 +32,7 @@ record BaseFile(LogBase base, LogBase resumePoint, List<Extent> skippedExtents) 
 
   /** Returns null if the base is missing or corrupt. A corrupt resume point is ignored. */
   static @Nullable BaseFile read(Disk disk) throws IOException {
-    Buffer buffer = RecordFormat.readFile(disk, FILE_NAME, MAX_READ_BYTES);
+    Buffer buffer = DiskEnvelope.readFile(disk, FILE_NAME, MAX_READ_BYTES);
     LogBase base = LogBase.decode(buffer, 0);
     if (base == null) {
       return null;
@@ -43,7 +43,7 @@ record BaseFile(LogBase base, LogBase resumePoint, List<Extent> skippedExtents) 
       return new BaseFile(base);
     }
     int offset = getRecordEnd(buffer, resumeOffset);
-    return RecordFormat.isIntact(buffer, offset, buffer.capacity(), ExtentDecoder.TEMPLATE_ID)
+    return DiskEnvelope.isIntact(buffer, offset, buffer.capacity(), ExtentDecoder.TEMPLATE_ID)
         ? new BaseFile(base, resumePoint, decodeExtents(buffer, offset))
         : new BaseFile(base);
   }
@@ -61,15 +61,15 @@ record BaseFile(LogBase base, LogBase resumePoint, List<Extent> skippedExtents) 
 
   private byte[] encodeExtents() {
     int bodyLength = skippedExtents.size() * EXTENT_BYTES;
-    Buffer buffer = new Buffer(RecordFormat.BODY_OFFSET + bodyLength);
+    Buffer buffer = new Buffer(DiskEnvelope.BODY_OFFSET + bodyLength);
     ExtentEncoder encoder = new ExtentEncoder();
-    int offset = RecordFormat.BODY_OFFSET;
+    int offset = DiskEnvelope.BODY_OFFSET;
     for (Extent extent : skippedExtents) {
       encoder.wrap(buffer, offset).endOffset(extent.endOffset()).lastIndex(extent.lastIndex());
       extent.start().encode(buffer, encoder.limit());
       offset += EXTENT_BYTES;
     }
-    RecordFormat.sealRecord(buffer, ExtentEncoder.TEMPLATE_ID, bodyLength);
+    DiskEnvelope.sealRecord(buffer, ExtentEncoder.TEMPLATE_ID, bodyLength);
     return buffer.byteArray();
   }
 
@@ -77,7 +77,7 @@ record BaseFile(LogBase base, LogBase resumePoint, List<Extent> skippedExtents) 
     List<Extent> extents = new ArrayList<>();
     ExtentDecoder decoder = new ExtentDecoder();
     int limit = getRecordEnd(buffer, recordOffset);
-    for (int offset = recordOffset + RecordFormat.BODY_OFFSET;
+    for (int offset = recordOffset + DiskEnvelope.BODY_OFFSET;
         offset < limit;
         offset += EXTENT_BYTES) {
       decoder.wrap(buffer, offset, ExtentDecoder.BLOCK_LENGTH, ExtentDecoder.SCHEMA_VERSION);
@@ -88,6 +88,6 @@ record BaseFile(LogBase base, LogBase resumePoint, List<Extent> skippedExtents) 
   }
 
   private static int getRecordEnd(Buffer buffer, int offset) {
-    return offset + RecordFormat.BODY_OFFSET + RecordFormat.getBodyLength(buffer, offset);
+    return offset + DiskEnvelope.BODY_OFFSET + DiskEnvelope.getBodyLength(buffer, offset);
   }
 }

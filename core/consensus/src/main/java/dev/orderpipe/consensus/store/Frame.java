@@ -9,7 +9,7 @@ import dev.orderpipe.protocol.Buffer;
  * header's checksum covers the last digest, and the hash chain covers the entries.
  */
 final class Frame {
-  static final int HEADER_BYTES = RecordFormat.BODY_OFFSET + FrameHeaderDecoder.BLOCK_LENGTH;
+  static final int HEADER_BYTES = DiskEnvelope.BODY_OFFSET + FrameHeaderDecoder.BLOCK_LENGTH;
 
   private final FrameHeaderDecoder header = new FrameHeaderDecoder();
   private int offset;
@@ -26,7 +26,7 @@ final class Frame {
     this.offset = offset;
     header.wrap(
         buffer,
-        offset + RecordFormat.BODY_OFFSET,
+        offset + DiskEnvelope.BODY_OFFSET,
         FrameHeaderDecoder.BLOCK_LENGTH,
         FrameHeaderDecoder.SCHEMA_VERSION);
     return this;
@@ -67,7 +67,7 @@ final class Frame {
         header.segmentNumber(),
         header.segmentOffset() + getLength(),
         header.frameNumber(),
-        RecordFormat.getChecksum(header.buffer(), offset),
+        DiskEnvelope.getChecksum(header.buffer(), offset),
         header.lastIndex(),
         header.lastDigest());
   }

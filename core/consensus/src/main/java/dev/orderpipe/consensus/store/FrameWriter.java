@@ -29,7 +29,7 @@ final class FrameWriter implements AutoCloseable {
   private final StoreSettings settings;
   private final EntryCache cache;
   private final ExtentIndex extents;
-  private final SegmentPool segments;
+  private final SegmentFilePool segments;
   private final WriteMetrics metrics;
   private @Nullable DiskFile segment;
   private long segmentNumber;
@@ -47,7 +47,8 @@ final class FrameWriter implements AutoCloseable {
   /** Initially true: the first frame supersedes whatever follows the intact log on disk. */
   private boolean frameRequired = true;
 
-  FrameWriter(Environment environment, StoreSettings settings, LogScan scan, SegmentPool segments) {
+  FrameWriter(
+      Environment environment, StoreSettings settings, LogScan scan, SegmentFilePool segments) {
     this.settings = settings;
     this.segments = segments;
     cache = scan.getCache();
@@ -164,7 +165,7 @@ final class FrameWriter implements AutoCloseable {
     frameNumber++;
     submittedCommitIndex = Math.min(commitIndex, write.getLastIndex());
     encoder
-        .wrap(write.getBuffer(), RecordFormat.BODY_OFFSET)
+        .wrap(write.getBuffer(), DiskEnvelope.BODY_OFFSET)
         .segmentNumber(segmentNumber)
         .segmentOffset(segmentOffset)
         .entryBytes(entryBytes)
@@ -177,7 +178,7 @@ final class FrameWriter implements AutoCloseable {
         .lastDigest(cache.getDigest(write.getLastIndex()))
         .commitIndex(submittedCommitIndex);
     checksum =
-        RecordFormat.sealRecord(
+        DiskEnvelope.sealRecord(
             write.getBuffer(), FrameHeaderEncoder.TEMPLATE_ID, FrameHeaderEncoder.BLOCK_LENGTH);
     segmentOffset += Frame.getLength(entryBytes);
     submittedIndex = write.getLastIndex();

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A snapshot, and a position at or before the entry that follows it. */
 record LogBase(Snapshot snapshot, LogPosition start) {
-  private static final int SNAPSHOT_OFFSET = RecordFormat.BODY_OFFSET + LogPosition.ENCODED_BYTES;
+  private static final int SNAPSHOT_OFFSET = DiskEnvelope.BODY_OFFSET + LogPosition.ENCODED_BYTES;
 
   /** Returns an empty log that begins after all segments on {@code disk}. */
   static LogBase createInitial(Disk disk) throws IOException {
@@ -22,11 +22,11 @@ record LogBase(Snapshot snapshot, LogPosition start) {
 
   /** Returns null if there is no intact record at {@code offset}. */
   static @Nullable LogBase decode(Buffer buffer, int offset) throws IOException {
-    if (!RecordFormat.isIntact(buffer, offset, buffer.capacity(), BaseDecoder.TEMPLATE_ID)) {
+    if (!DiskEnvelope.isIntact(buffer, offset, buffer.capacity(), BaseDecoder.TEMPLATE_ID)) {
       return null;
     }
-    int bodyOffset = offset + RecordFormat.BODY_OFFSET;
-    int limit = bodyOffset + RecordFormat.getBodyLength(buffer, offset);
+    int bodyOffset = offset + DiskEnvelope.BODY_OFFSET;
+    int limit = bodyOffset + DiskEnvelope.getBodyLength(buffer, offset);
     return new LogBase(
         Snapshot.decode(Arrays.copyOfRange(buffer.byteArray(), offset + SNAPSHOT_OFFSET, limit)),
         LogPosition.decode(buffer, bodyOffset));
@@ -35,10 +35,10 @@ record LogBase(Snapshot snapshot, LogPosition start) {
   byte[] encode() {
     byte[] snapshotBytes = snapshot.encode();
     Buffer buffer = new Buffer(SNAPSHOT_OFFSET + snapshotBytes.length);
-    start.encode(buffer, RecordFormat.BODY_OFFSET);
+    start.encode(buffer, DiskEnvelope.BODY_OFFSET);
     buffer.putBytes(SNAPSHOT_OFFSET, snapshotBytes, 0, snapshotBytes.length);
-    RecordFormat.sealRecord(
-        buffer, BaseEncoder.TEMPLATE_ID, buffer.capacity() - RecordFormat.BODY_OFFSET);
+    DiskEnvelope.sealRecord(
+        buffer, BaseEncoder.TEMPLATE_ID, buffer.capacity() - DiskEnvelope.BODY_OFFSET);
     return buffer.byteArray();
   }
 }

@@ -17,10 +17,10 @@ public final class LogStore implements Closeable {
 
   private final VoteStore votes;
   private final ProofFile proofFile;
-  private final SegmentPool segments;
+  private final SegmentFilePool segments;
   private final FrameWriter writer;
   private final LocalLog log;
-  private final SnapshotStore snapshots;
+  private final LogSnapshotStore snapshots;
   private final DiskReader reader;
   private boolean proven;
   private boolean trusted;
@@ -41,10 +41,10 @@ public final class LogStore implements Closeable {
     BaseFile base = found.repairBase(dataDisk);
     LogScan scan = found.scan();
     proofFile = new ProofFile(proofDisk);
-    segments = new SegmentPool(environment, dataDisk, settings, scan.getEnd().segmentNumber());
+    segments = new SegmentFilePool(environment, dataDisk, settings, scan.getEnd().segmentNumber());
     writer = new FrameWriter(environment, settings, scan, segments);
     log = new LocalLog(scan, writer, environment.getMetrics());
-    snapshots = new SnapshotStore(environment, dataDisk, log, scan.getExtents(), base);
+    snapshots = new LogSnapshotStore(environment, dataDisk, log, scan.getExtents(), base);
     reader = new DiskReader(dataDisk, scan.getExtents(), environment.getMetrics());
   }
 
@@ -56,7 +56,7 @@ public final class LogStore implements Closeable {
     return votes;
   }
 
-  public SnapshotStore getSnapshots() {
+  public LogSnapshotStore getSnapshots() {
     return snapshots;
   }
 

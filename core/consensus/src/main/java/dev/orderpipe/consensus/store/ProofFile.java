@@ -30,10 +30,10 @@ final class ProofFile implements Closeable {
   private static final long CHECK_INTERVAL_NS = 1_000_000_000;
   private static final String FILE_NAME = "log-proof";
   private static final String TRUST_FILE_NAME = "log-trusted";
-  private static final int FILE_BYTES = RecordFormat.BODY_OFFSET + ProofEncoder.BLOCK_LENGTH;
+  private static final int FILE_BYTES = DiskEnvelope.BODY_OFFSET + ProofEncoder.BLOCK_LENGTH;
 
   private final Buffer buffer = new Buffer(FILE_BYTES);
-  private final ProofEncoder encoder = new ProofEncoder().wrap(buffer, RecordFormat.BODY_OFFSET);
+  private final ProofEncoder encoder = new ProofEncoder().wrap(buffer, DiskEnvelope.BODY_OFFSET);
   private final Disk disk;
   private DiskFile file;
   private long nextCheckNs;
@@ -47,15 +47,15 @@ final class ProofFile implements Closeable {
 
   /** Returns null if there is no intact record. */
   static @Nullable Proof read(Disk disk) throws IOException {
-    Buffer content = RecordFormat.readFile(disk, FILE_NAME, FILE_BYTES);
-    if (!RecordFormat.isIntact(content, 0, content.capacity(), ProofDecoder.TEMPLATE_ID)) {
+    Buffer content = DiskEnvelope.readFile(disk, FILE_NAME, FILE_BYTES);
+    if (!DiskEnvelope.isIntact(content, 0, content.capacity(), ProofDecoder.TEMPLATE_ID)) {
       return null;
     }
     ProofDecoder proof =
         new ProofDecoder()
             .wrap(
                 content,
-                RecordFormat.BODY_OFFSET,
+                DiskEnvelope.BODY_OFFSET,
                 ProofDecoder.BLOCK_LENGTH,
                 ProofDecoder.SCHEMA_VERSION);
     return new Proof(
@@ -89,7 +89,7 @@ final class ProofFile implements Closeable {
         .durableFrameNumber(durableFrameNumber)
         .logView(vote.logView())
         .durableIndex(durableIndex);
-    RecordFormat.sealRecord(buffer, ProofEncoder.TEMPLATE_ID, ProofEncoder.BLOCK_LENGTH);
+    DiskEnvelope.sealRecord(buffer, ProofEncoder.TEMPLATE_ID, ProofEncoder.BLOCK_LENGTH);
     file.write(0, buffer.byteArray(), 0, FILE_BYTES);
     writtenRevision = vote.revision();
     writtenFrameNumber = durableFrameNumber;

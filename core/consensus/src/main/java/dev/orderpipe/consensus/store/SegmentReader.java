@@ -81,7 +81,7 @@ final class SegmentReader implements Closeable {
     FrameHeaderDecoder header = frame.wrap(window, start).getHeader();
     return header.segmentNumber() == segmentNumber
         && header.segmentOffset() == offset
-        && RecordFormat.isIntact(
+        && DiskEnvelope.isIntact(
             window, start, start + Frame.HEADER_BYTES, FrameHeaderDecoder.TEMPLATE_ID);
   }
 
@@ -91,7 +91,7 @@ final class SegmentReader implements Closeable {
       windowOffset = offset;
       windowLength = Math.min(window.capacity(), endOffset - offset);
       hasUnreadableBlock |=
-          !RecordFormat.readBlocks(file, offset, window.byteArray(), windowLength);
+          !DiskEnvelope.readBlocks(file, offset, window.byteArray(), windowLength);
     }
     return offset - windowOffset;
   }

@@ -15,7 +15,7 @@ import java.util.List;
  * @param logView the last view whose initial log the member held durably
  * @param durableFrameNumber the frame through which the log must be intact for {@code logView}
  * @param lostRank an upper bound of a log that the member has lost, or {@link LogRank#NONE}
- * @param incarnations the highest known incarnation of each slot
+ * @param incarnations the highest known incarnation of each replica index
  */
 public record Vote(
     long diskId,
@@ -37,9 +37,9 @@ public record Vote(
     return new Vote(diskId, revision + 1, view, view, frameNumber, LogRank.NONE, incarnations);
   }
 
-  public Vote withIncarnation(int slot, long incarnation) {
+  public Vote withIncarnation(int replicaIndex, long incarnation) {
     List<Long> changed = new ArrayList<>(incarnations);
-    changed.set(slot, incarnation);
+    changed.set(replicaIndex, incarnation);
     return new Vote(
         diskId, revision + 1, view, logView, durableFrameNumber, lostRank, List.copyOf(changed));
   }

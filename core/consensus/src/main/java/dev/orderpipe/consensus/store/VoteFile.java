@@ -34,8 +34,8 @@ final class VoteFile implements Closeable {
 
   void write(Vote vote) throws IOException {
     Buffer block = new Buffer(Disk.BLOCK_SIZE);
-    vote.encode(block, RecordFormat.BODY_OFFSET);
-    RecordFormat.sealRecord(block, VoteEncoder.TEMPLATE_ID, VoteEncoder.BLOCK_LENGTH);
+    vote.encode(block, DiskEnvelope.BODY_OFFSET);
+    DiskEnvelope.sealRecord(block, VoteEncoder.TEMPLATE_ID, VoteEncoder.BLOCK_LENGTH);
     file.write((long) firstCopy * Disk.BLOCK_SIZE, block.byteArray(), 0, Disk.BLOCK_SIZE);
     file.write((1L - firstCopy) * Disk.BLOCK_SIZE, block.byteArray(), 0, Disk.BLOCK_SIZE);
   }
@@ -46,7 +46,7 @@ final class VoteFile implements Closeable {
   }
 
   private static Buffer readContent(Disk disk) throws IOException {
-    return RecordFormat.readFile(disk, FILE_NAME, 2 * Disk.BLOCK_SIZE);
+    return DiskEnvelope.readFile(disk, FILE_NAME, 2 * Disk.BLOCK_SIZE);
   }
 
   private static int findNewerCopy(Buffer content) throws IOException {
@@ -57,8 +57,8 @@ final class VoteFile implements Closeable {
 
   private static @Nullable Vote decodeCopy(Buffer content, int copy) throws IOException {
     int offset = copy * Disk.BLOCK_SIZE;
-    return RecordFormat.isIntact(content, offset, content.capacity(), VoteEncoder.TEMPLATE_ID)
-        ? Vote.decode(content, offset + RecordFormat.BODY_OFFSET)
+    return DiskEnvelope.isIntact(content, offset, content.capacity(), VoteEncoder.TEMPLATE_ID)
+        ? Vote.decode(content, offset + DiskEnvelope.BODY_OFFSET)
         : null;
   }
 }

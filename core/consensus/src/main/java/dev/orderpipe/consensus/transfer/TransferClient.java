@@ -15,14 +15,14 @@ public final class TransferClient {
     this.transport = transport;
   }
 
-  public void pingMember(int slot) throws IOException {
-    transport.exchange(NodeId.of(Role.SEQUENCER, slot), new byte[0]);
+  public void pingMember(int replicaIndex) throws IOException {
+    transport.exchange(NodeId.of(Role.SEQUENCER, replicaIndex), new byte[0]);
   }
 
   /** The result is valid until {@code response} is used again. */
-  public Transfer fetchCommitted(int slot, TransferRequest request, BulkMessage response)
+  public Transfer fetchCommitted(int replicaIndex, TransferRequest request, BulkMessage response)
       throws IOException {
-    transport.exchange(NodeId.of(Role.SEQUENCER, slot), request.encode(), response);
+    transport.exchange(NodeId.of(Role.SEQUENCER, replicaIndex), request.encode(), response);
     byte tag = response.getArray()[response.getOffset()];
     response.trim(Byte.BYTES, 0);
     return tag == Transfer.ENTRIES_TAG

@@ -1,9 +1,9 @@
 package dev.orderpipe.consensus.transfer;
 
 import dev.orderpipe.consensus.store.DiskReader;
+import dev.orderpipe.consensus.store.LogSnapshotStore;
 import dev.orderpipe.consensus.store.LogStore;
 import dev.orderpipe.consensus.store.Snapshot;
-import dev.orderpipe.consensus.store.SnapshotStore;
 import dev.orderpipe.io.BulkMessage;
 import dev.orderpipe.io.Network;
 import java.io.IOException;
@@ -13,7 +13,7 @@ import java.io.IOException;
  * is valid in every view. An empty request is a connection probe.
  */
 public final class TransferServer implements Network.BulkHandler {
-  private final SnapshotStore snapshots;
+  private final LogSnapshotStore snapshots;
   private final DiskReader reader;
 
   public TransferServer(LogStore store) {

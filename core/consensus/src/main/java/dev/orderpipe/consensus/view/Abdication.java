@@ -34,7 +34,7 @@ public final class Abdication {
     if (!view.isLeading() || log.getDurableIndex() >= log.getCommitIndex()) {
       diskCurrentNs = context.clock().getNowNs();
     }
-    if (!view.isLeaderSlot() || view.getAbdicationCause() != null) {
+    if (!view.isDesignatedLeader() || view.getAbdicationCause() != null) {
       return;
     }
     if (progressTimer.isExpired()) {

@@ -35,17 +35,18 @@ public final class ConnectionProbe implements Worker.Job, AutoCloseable {
   public ConnectionProbe(MemberContext context, MemberStatus peer) {
     this.context = context;
     this.peer = peer;
-    detector = context.members().getDetector(peer.getSlot());
+    detector = context.members().getDetector(peer.getReplicaIndex());
     worker =
         context
             .environment()
-            .createWorker("log-probe-" + peer.getSlot(), Environment.Priority.LATENCY_CRITICAL);
+            .createWorker(
+                "log-probe-" + peer.getReplicaIndex(), Environment.Priority.LATENCY_CRITICAL);
   }
 
   public void doWork() {
     long nowNs = context.clock().getNowNs();
     boolean lateLeader =
-        context.view().getLeaderSlot() == peer.getSlot()
+        context.view().getLeaderReplicaIndex() == peer.getReplicaIndex()
             && detector.getLatenessNs(nowNs)
                 >= MIN_LATENESS_PER_HEARTBEAT * context.settings().heartbeatInterval().toNanos();
     if ((lateLeader || !warmedUp) && nowNs >= nextStartNs && context.members().isResponsive(peer)) {
@@ -58,7 +59,7 @@ public final class ConnectionProbe implements Worker.Job, AutoCloseable {
 
   @Override
   public void run() throws IOException {
-    context.transferClient().pingMember(peer.getSlot());
+    context.transferClient().pingMember(peer.getReplicaIndex());
   }
 
   @Override

@@ -35,7 +35,7 @@ public final class LeaderSelection {
 
   private static final long REFUSAL_VALIDITY_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private final boolean[] excludedSlots = new boolean[NodeId.GROUP_SIZE];
+  private final boolean[] excludedReplicas = new boolean[NodeId.GROUP_SIZE];
   private final ViewState view;
   private final Members members;
   private final ProtocolClock clock;
@@ -76,8 +76,8 @@ public final class LeaderSelection {
     return clock.getNowNs() < refusalExpiryNs;
   }
 
-  public void setExcluded(int slot, boolean excluded) {
-    excludedSlots[slot] = excluded;
+  public void setExcluded(int replicaIndex, boolean excluded) {
+    excludedReplicas[replicaIndex] = excluded;
   }
 
   /** Returns the lowest of the later views whose leader meets the weakest objection. */
@@ -92,7 +92,7 @@ public final class LeaderSelection {
   }
 
   boolean isLeaderExcluded() {
-    return excludedSlots[view.getLeaderSlot()];
+    return excludedReplicas[view.getLeaderReplicaIndex()];
   }
 
   boolean isLeaderLagging() {
@@ -125,13 +125,13 @@ public final class LeaderSelection {
     return findObjection(candidate).compareTo(Objection.RECENTLY_SLOW) <= 0
         && findObjection(follower).compareTo(Objection.EXCLUDED) <= 0
         && candidate.getView() == view.getNumber()
-        && candidate.isReceivingFrom(follower.getSlot())
-        && follower.isReceivingFrom(candidate.getSlot());
+        && candidate.isReceivingFrom(follower.getReplicaIndex())
+        && follower.isReceivingFrom(candidate.getReplicaIndex());
   }
 
   private Objection findObjection(MemberStatus candidate) {
     if (!members.isResponsive(candidate)
-        || !candidate.isReceivingFrom(members.getSelf().getSlot())) {
+        || !candidate.isReceivingFrom(members.getSelf().getReplicaIndex())) {
       return Objection.UNREACHABLE;
     } else if (candidate.getFields().flags().diskStalled()) {
       return Objection.DISK_STALLED;
@@ -139,11 +139,11 @@ public final class LeaderSelection {
       return Objection.LAGGING;
     } else if (!candidate.isProven()) {
       return Objection.UNPROVEN;
-    } else if (candidate.getSlot() == view.getLeaderSlot()) {
+    } else if (candidate.getReplicaIndex() == view.getLeaderReplicaIndex()) {
       return Objection.CURRENT_LEADER;
     } else if (candidate.isWarmingUp() && !members.isResponsive(getLeader(view.getNumber()))) {
       return Objection.WARMING_UP_AT_FAILOVER;
-    } else if (excludedSlots[candidate.getSlot()]) {
+    } else if (excludedReplicas[candidate.getReplicaIndex()]) {
       return Objection.EXCLUDED;
     } else if (candidate.getFields().flags().recentlySlow()) {
       return candidate.isSlow() ? Objection.SLOW : Objection.RECENTLY_SLOW;
@@ -152,8 +152,8 @@ public final class LeaderSelection {
   }
 
   private boolean isLagging(MemberStatus candidate) {
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      MemberStatus other = members.getStatus(slot);
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      MemberStatus other = members.getStatus(replicaIndex);
       if (candidate.getLastIndex() + 1 < other.getFields().firstCachedIndex()) {
         return true;
       }
@@ -162,6 +162,6 @@ public final class LeaderSelection {
   }
 
   private MemberStatus getLeader(long viewNumber) {
-    return members.getStatus(ViewState.getLeaderSlot(viewNumber));
+    return members.getStatus(ViewState.getLeaderReplicaIndex(viewNumber));
   }
 }

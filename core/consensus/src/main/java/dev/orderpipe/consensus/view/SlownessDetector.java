@@ -48,7 +48,7 @@ public final class SlownessDetector {
   private boolean slow;
   private long probationNs;
   private long probationEndNs;
-  private int leaderSlot;
+  private int leaderReplicaIndex;
   private long fastWindowCount;
   private long earliestHandoverNs;
 
@@ -109,15 +109,15 @@ public final class SlownessDetector {
       }
     }
     surges.recordWindow(evidence < MAX_FAST_EVIDENCE, context.getLog().getTotalBytes(), nowNs);
-    updateVerdict(excessMicros, nowNs);
+    updateResult(excessMicros, nowNs);
   }
 
   /** Returns 0 unless this member's round trip and sync take twice as long as its peers'. */
   private long computeExcessMicros(MemberStatus first, MemberStatus second) {
     long peerRoundTrip =
         Math.min(
-            first.getFields().roundTripsMicros(second.getSlot()),
-            second.getFields().roundTripsMicros(first.getSlot()));
+            first.getFields().roundTripsMicros(second.getReplicaIndex()),
+            second.getFields().roundTripsMicros(first.getReplicaIndex()));
     if (peerRoundTrip <= 0 || !members.isResponsive(first) || !members.isResponsive(second)) {
       return 0;
     }
@@ -130,7 +130,7 @@ public final class SlownessDetector {
     return excess >= peerRoundTrip + peerSync ? excess : 0;
   }
 
-  private void updateVerdict(long excessMicros, long nowNs) {
+  private void updateResult(long excessMicros, long nowNs) {
     if (!slow && evidence >= 1) {
       slow = true;
       boolean isRelapse = nowNs < probationEndNs + MAX_PROBATION_NS;
@@ -150,13 +150,14 @@ public final class SlownessDetector {
   }
 
   private void startView() {
-    if (members.getStatus(leaderSlot).isSlow()) {
+    if (members.getStatus(leaderReplicaIndex).isSlow()) {
       budget.recordHandover(context.clock().getNowNs());
     }
-    if (leaderSlot != members.getSelf().getSlot() && members.getStatus(leaderSlot).isSlow()) {
+    if (leaderReplicaIndex != members.getSelf().getReplicaIndex()
+        && members.getStatus(leaderReplicaIndex).isSlow()) {
       earliestHandoverNs = context.clock().getNowNs() + MAX_PROBATION_NS;
       fastWindowCount = 0;
     }
-    leaderSlot = context.view().getLeaderSlot();
+    leaderReplicaIndex = context.view().getLeaderReplicaIndex();
   }
 }

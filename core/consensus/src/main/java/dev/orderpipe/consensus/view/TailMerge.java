@@ -1,7 +1,7 @@
 package dev.orderpipe.consensus.view;
 
 import dev.orderpipe.consensus.codec.RepairEndDecoder;
-import dev.orderpipe.consensus.replication.RepairRequester;
+import dev.orderpipe.consensus.replication.EntryRequester;
 import dev.orderpipe.consensus.state.MemberContext;
 import dev.orderpipe.consensus.state.MemberStatus;
 import dev.orderpipe.consensus.store.Entry;
@@ -17,12 +17,11 @@ public final class TailMerge {
   private final long[] unavailableIndexes = new long[NodeId.GROUP_SIZE];
   private final MemberContext context;
   private final LocalLog log;
-  private final RepairRequester requester;
+  private final EntryRequester requester;
   private final VoterSelection voterSelection;
   private boolean merging;
 
-  public TailMerge(
-      MemberContext context, RepairRequester requester, VoterSelection voterSelection) {
+  public TailMerge(MemberContext context, EntryRequester requester, VoterSelection voterSelection) {
     this.voterSelection = voterSelection;
     this.context = context;
     this.requester = requester;
@@ -35,15 +34,15 @@ public final class TailMerge {
     Arrays.fill(unavailableIndexes, 0);
   }
 
-  public void onEntry(int slot, Entry entry) {
+  public void onEntry(int replicaIndex, Entry entry) {
     if (merging && entry.getIndex() == log.getLastIndex() + 1 && !tryAppend(entry)) {
-      unavailableIndexes[slot] = entry.getIndex();
+      unavailableIndexes[replicaIndex] = entry.getIndex();
     }
   }
 
-  public void onRepairEnd(int slot, RepairEndDecoder end) {
+  public void onRepairEnd(int replicaIndex, RepairEndDecoder end) {
     if (merging && end.entryCount() == 0 && end.firstIndex() == log.getLastIndex() + 1) {
-      unavailableIndexes[slot] = end.firstIndex();
+      unavailableIndexes[replicaIndex] = end.firstIndex();
     }
   }
 
@@ -64,12 +63,12 @@ public final class TailMerge {
     long lastIndex = Math.max(peer.getLastIndex(), peer.getFields().lastBufferedIndex());
     boolean candidate =
         voterSelection.isVoter(peer)
-            && peer.isReceivingFrom(context.members().getSelf().getSlot())
+            && peer.isReceivingFrom(context.members().getSelf().getReplicaIndex())
             && lastIndex >= nextIndex
-            && unavailableIndexes[peer.getSlot()] != nextIndex
+            && unavailableIndexes[peer.getReplicaIndex()] != nextIndex
             && !voterSelection.omitIfStalled(peer, nextIndex);
     if (candidate) {
-      requester.requestEntries(peer.getSlot(), nextIndex, lastIndex);
+      requester.requestEntries(peer.getReplicaIndex(), nextIndex, lastIndex);
     }
     return candidate;
   }

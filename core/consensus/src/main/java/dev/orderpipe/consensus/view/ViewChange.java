@@ -53,10 +53,11 @@ public final class ViewChange {
     if (isSuspecting(members.getFirstPeer()) || isSuspecting(members.getSecondPeer())) {
       String cause = findSuspicionCause();
       if (cause != null && LogSelection.isQuorum(listPossibleVoters())) {
-        long latenessNs = members.getDetector(view.getLeaderSlot()).getLatenessNs(clock.getNowNs());
+        long latenessNs =
+            members.getDetector(view.getLeaderReplicaIndex()).getLatenessNs(clock.getNowNs());
         view.enterView(
             selection.selectNextView(),
-            view.isLeaderSlot() || latenessNs <= 0
+            view.isDesignatedLeader() || latenessNs <= 0
                 ? cause
                 : cause
                     + "; its status is "
@@ -68,12 +69,12 @@ public final class ViewChange {
 
   private void resetTimers() {
     unheardDeadlineNs = Long.MAX_VALUE;
-    members.getDetector(view.getLeaderSlot()).startGracePeriod(clock.getNowNs());
+    members.getDetector(view.getLeaderReplicaIndex()).startGracePeriod(clock.getNowNs());
   }
 
   private void checkLeaderReception() {
-    MemberStatus leader = members.getStatus(view.getLeaderSlot());
-    if (leader.isReceivingFrom(members.getSelf().getSlot())) {
+    MemberStatus leader = members.getStatus(view.getLeaderReplicaIndex());
+    if (leader.isReceivingFrom(members.getSelf().getReplicaIndex())) {
       unheardDeadlineNs = Long.MAX_VALUE;
     } else {
       long timeoutNs = UNHEARD_HEARTBEAT_COUNT * leader.getFields().heartbeatIntervalNs();
@@ -94,12 +95,12 @@ public final class ViewChange {
     boolean viewWorks =
         cause == null
             && view.getPhase() == Phase.ACTIVE
-            && peer.getSlot() != view.getLeaderSlot()
+            && peer.getReplicaIndex() != view.getLeaderReplicaIndex()
             && members.isFollowing(other, view.getNumber())
             && !other.isSuspecting(view.getNumber());
     if (!viewWorks) {
       view.enterView(peer.getView(), cause == null ? "a peer has entered that view" : cause);
-    } else if (view.isLeaderSlot()) {
+    } else if (view.isDesignatedLeader()) {
       view.enterView(
           peer.getView() + Math.floorMod(view.getNumber() - peer.getView(), NodeId.GROUP_SIZE),
           peer + " has promised a later view");
@@ -107,8 +108,8 @@ public final class ViewChange {
   }
 
   private @Nullable String findSuspicionCause() {
-    MemberStatus leader = members.getStatus(view.getLeaderSlot());
-    if (view.isLeaderSlot()) {
+    MemberStatus leader = members.getStatus(view.getLeaderReplicaIndex());
+    if (view.isDesignatedLeader()) {
       return view.getAbdicationCause();
     } else if (!members.isResponsive(leader)) {
       return "the leader is silent";
@@ -123,7 +124,7 @@ public final class ViewChange {
   /** A resumed leader would select an outdated next view from the statuses that waited for it. */
   private boolean isSuspecting(MemberStatus peer) {
     return peer.isSuspecting(view.getNumber())
-        && (view.isLeaderSlot() ? members.isInContact(peer) : members.isResponsive(peer));
+        && (view.isDesignatedLeader() ? members.isInContact(peer) : members.isResponsive(peer));
   }
 
   private List<MemberStatus> listPossibleVoters() {

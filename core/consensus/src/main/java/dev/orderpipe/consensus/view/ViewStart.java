@@ -76,11 +76,11 @@ public final class ViewStart {
     Step previousStep = step;
     step =
         switch (step) {
-          case FINDING_SOURCE -> view.isLeaderSlot() ? collectVotes() : awaitLeader();
+          case FINDING_SOURCE -> view.isDesignatedLeader() ? collectVotes() : awaitLeader();
           case RESUMING -> awaitResumption();
           case COPYING -> awaitCopy();
           case MERGING -> tailMerge.continueMerge() ? Step.VERIFYING : step;
-          case VERIFYING -> view.isLeaderSlot() ? verifyLeaderLog() : verifyFollowerLog();
+          case VERIFYING -> view.isDesignatedLeader() ? verifyLeaderLog() : verifyFollowerLog();
           case SYNCING_LOG -> awaitLogSync();
           case SYNCING_VOTE -> activate();
           case DONE -> step;
@@ -107,7 +107,7 @@ public final class ViewStart {
   }
 
   private Step awaitLeader() {
-    MemberStatus leader = context.members().getStatus(view.getLeaderSlot());
+    MemberStatus leader = context.members().getStatus(view.getLeaderReplicaIndex());
     if (!leader.isActiveIn(view.getNumber()) || !context.members().isInContact(leader)) {
       return step;
     }
@@ -137,7 +137,7 @@ public final class ViewStart {
       MemberStatus source = matcher.getSource();
       if (source == null || !context.members().isResponsive(source)) {
         view.abdicate("the voter with the best log has failed");
-      } else if (view.isLeaderSlot()
+      } else if (view.isDesignatedLeader()
           && voterSelection.omitIfStalled(source, matcher.getMatchedIndex() + 1)) {
         matcher.stop();
         context.reorderBuffer().clear(); // It may hold entries of the omitted log.
@@ -146,7 +146,7 @@ public final class ViewStart {
       return step;
     }
     log.truncateAfter(matcher.getMatchedIndex());
-    if (!view.isLeaderSlot()) {
+    if (!view.isDesignatedLeader()) {
       return Step.VERIFYING;
     }
     matcher.stop();
@@ -192,7 +192,7 @@ public final class ViewStart {
       return true;
     }
     Members members = context.members();
-    MemberStatus leader = members.getStatus(view.getLeaderSlot());
+    MemberStatus leader = members.getStatus(view.getLeaderReplicaIndex());
     MemberStatus other = members.getOtherPeer(leader);
     if (!isInView(other)) {
       return witnesses.acceptsLog(WitnessRequirement.selectFor(List.of(members.getSelf(), leader)));
@@ -228,7 +228,7 @@ public final class ViewStart {
         "a member is active only with the log of its view",
         votes.getVote().logView(),
         view.getNumber());
-    if (view.isLeaderSlot()) {
+    if (view.isDesignatedLeader()) {
       context.reorderBuffer().clear();
     }
     view.activate(log.getLastIndex());

@@ -117,7 +117,7 @@ class LogStoreTest {
 
   @Test
   void baseThatPrecedesAnInstalledSnapshotIsDamage() throws IOException {
-    Buffer oldBase = RecordFormat.readFile(dataDisk, BaseFile.FILE_NAME, Disk.BLOCK_SIZE);
+    Buffer oldBase = DiskEnvelope.readFile(dataDisk, BaseFile.FILE_NAME, Disk.BLOCK_SIZE);
     assertThat(store.getSnapshots().tryInstall(new Snapshot(50, 7, new byte[0]))).isTrue();
     simulation.runFor(Duration.ofMillis(50));
     commitEntries(1);
@@ -164,7 +164,7 @@ class LogStoreTest {
   @Test
   void corruptResumePointIsIgnored() throws IOException {
     trimWithResumePoint(20, 70);
-    int length = RecordFormat.readFile(dataDisk, BaseFile.FILE_NAME, Disk.BLOCK_SIZE).capacity();
+    int length = DiskEnvelope.readFile(dataDisk, BaseFile.FILE_NAME, Disk.BLOCK_SIZE).capacity();
     dataDisk.flipBit(BaseFile.FILE_NAME, length - 1);
     reopenAfterPowerLoss();
     assertThat(store.getSnapshots().getResumeSnapshot().getIndex()).isEqualTo(20);
@@ -264,9 +264,9 @@ class LogStoreTest {
   @Test
   void unknownFormatVersionIsRefused() throws IOException {
     process.crash();
-    Buffer content = RecordFormat.readFile(dataDisk, BaseFile.FILE_NAME, Disk.BLOCK_SIZE);
-    content.putShort(RecordFormat.VERSION_OFFSET, (short) 3);
-    content.putLong(0, RecordFormat.computeChecksum(content, 0));
+    Buffer content = DiskEnvelope.readFile(dataDisk, BaseFile.FILE_NAME, Disk.BLOCK_SIZE);
+    content.putShort(DiskEnvelope.VERSION_OFFSET, (short) 3);
+    content.putLong(0, DiskEnvelope.computeChecksum(content, 0));
     try (DiskFile file = dataDisk.open(BaseFile.FILE_NAME, Disk.Mode.WRITE)) {
       file.write(0, content.byteArray(), 0, content.capacity());
     }

@@ -27,12 +27,12 @@ public final class ClusterClock implements Clock {
   /** Members that share a clock report its step within this time. */
   private static final long MAX_SHARED_DIFFERENCE_MICROS = TimeUnit.SECONDS.toMicros(2);
 
-  /** By slot: that member's wall clock minus the local monotonic clock. */
+  /** By replica index: that member's wall clock minus the local monotonic clock. */
   private final long[] offsetsMicros = {NO_TIME, NO_TIME, NO_TIME};
 
   private final long[] sampleTimesMicros = new long[NodeId.GROUP_SIZE];
 
-  private final int ownSlot;
+  private final int ownReplicaIndex;
   private final Clock localClock;
 
   private long offsetMicros = NO_TIME;
@@ -45,15 +45,15 @@ public final class ClusterClock implements Clock {
   private boolean hasSeenSeparateClocks;
   private boolean agreed;
 
-  public ClusterClock(int ownSlot, Clock localClock) {
-    this.ownSlot = ownSlot;
+  public ClusterClock(int ownReplicaIndex, Clock localClock) {
+    this.ownReplicaIndex = ownReplicaIndex;
     this.localClock = localClock;
   }
 
-  /** Records the wall clock of the member in {@code slot}, which may be this one. */
-  public void recordSample(int slot, long epochMicros) {
-    sampleTimesMicros[slot] = getMonotonicMicros();
-    offsetsMicros[slot] = epochMicros - sampleTimesMicros[slot];
+  /** Records the wall clock of the member at {@code replicaIndex}, which may be this one. */
+  public void recordSample(int replicaIndex, long epochMicros) {
+    sampleTimesMicros[replicaIndex] = getMonotonicMicros();
+    offsetsMicros[replicaIndex] = epochMicros - sampleTimesMicros[replicaIndex];
   }
 
   /** Compares the latest samples. */
@@ -65,7 +65,7 @@ public final class ClusterClock implements Clock {
       stepStartMicros = nowMicros;
     }
     stepOffsetMicros = candidate;
-    long expected = offsetMicros == NO_TIME ? offsetsMicros[ownSlot] : offsetMicros;
+    long expected = offsetMicros == NO_TIME ? offsetsMicros[ownReplicaIndex] : offsetMicros;
     agreed = isClose(candidate, expected) || nowMicros - stepStartMicros >= STEP_DELAY_MICROS;
     if (agreed) {
       offsetMicros = candidate;
@@ -77,7 +77,8 @@ public final class ClusterClock implements Clock {
     boolean differs = false;
     for (long memberOffsetMicros : offsetsMicros) {
       differs |=
-          memberOffsetMicros != NO_TIME && !isClose(memberOffsetMicros, offsetsMicros[ownSlot]);
+          memberOffsetMicros != NO_TIME
+              && !isClose(memberOffsetMicros, offsetsMicros[ownReplicaIndex]);
     }
     if (!differs) {
       differenceStartMicros = NO_TIME;
@@ -98,15 +99,15 @@ public final class ClusterClock implements Clock {
 
   /** Returns the offset of the latest time that two agreeing clocks have both reached. */
   private long findAgreedOffset(long nowMicros) {
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      if (nowMicros - sampleTimesMicros[slot] > MAX_SAMPLE_AGE_MICROS) {
-        offsetsMicros[slot] = NO_TIME;
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      if (nowMicros - sampleTimesMicros[replicaIndex] > MAX_SAMPLE_AGE_MICROS) {
+        offsetsMicros[replicaIndex] = NO_TIME;
       }
     }
     long result = NO_TIME;
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      long first = offsetsMicros[slot];
-      long second = offsetsMicros[(slot + 1) % NodeId.GROUP_SIZE];
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      long first = offsetsMicros[replicaIndex];
+      long second = offsetsMicros[(replicaIndex + 1) % NodeId.GROUP_SIZE];
       if (isClose(first, second)) {
         result = Math.max(result, Math.min(first, second));
       }
@@ -148,9 +149,11 @@ public final class ClusterClock implements Clock {
     return latestMicros;
   }
 
-  /** Returns whether the other two members' clocks outvote that of {@code slot}. */
-  public boolean isOutvoted(int slot) {
-    return agreed && offsetsMicros[slot] != NO_TIME && !isClose(offsetsMicros[slot], offsetMicros);
+  /** Returns whether the other two members' clocks outvote that of {@code replicaIndex}. */
+  public boolean isOutvoted(int replicaIndex) {
+    return agreed
+        && offsetsMicros[replicaIndex] != NO_TIME
+        && !isClose(offsetsMicros[replicaIndex], offsetMicros);
   }
 
   /** Returns this machine's own wall clock. */

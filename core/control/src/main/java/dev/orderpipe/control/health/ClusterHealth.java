@@ -84,8 +84,8 @@ public interface ClusterHealth {
 
   default int countNodes(Role role, NodeCondition condition) {
     int nodeCount = 0;
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      if (getCondition(NodeId.of(role, slot)) == condition) {
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      if (getCondition(NodeId.of(role, replicaIndex)) == condition) {
         nodeCount++;
       }
     }

@@ -36,11 +36,11 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
   private final ClusterClock clusterClock;
   private final int[] maxVersions = new int[NodeId.COUNT];
   private final long[] tableCapacities = new long[NodeId.COUNT];
-  private final boolean[] holdsAuditRecordBySlot = new boolean[NodeId.GROUP_SIZE];
+  private final boolean[] holdsAuditLogByReplica = new boolean[NodeId.GROUP_SIZE];
   private final long[] lastLossNs = new long[NodeId.COUNT];
   private final TrackerTable trackers = new TrackerTable();
   private final LossMatrix losses = new LossMatrix();
-  private final DigestTable digests = new DigestTable(this::applyVerdict);
+  private final DigestTable digests = new DigestTable(this::applyResult);
   private final AdaptiveTimeout adaptiveTimeout = new AdaptiveTimeout();
   private final Reachability reachability;
   private final AtomicLong timeoutNs;
@@ -55,7 +55,7 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
     this.self = self;
     this.clock = new ObserverClock(clock);
     reachability = new Reachability(self);
-    clusterClock = new ClusterClock(self.slot(), clock);
+    clusterClock = new ClusterClock(self.replicaIndex(), clock);
     timeoutNs = metrics.register("sequencer_ejection_timeout_nanoseconds");
     divergenceCount = metrics.register("sequencer_diverged_replicas_total");
     timeoutNs.set(adaptiveTimeout.computeTimeoutNs());
@@ -88,7 +88,7 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
     return epoch;
   }
 
-  /** Discards the reports of a slot's replaced occupant. */
+  /** Discards the reports of a slot's replaced instance. */
   public void resetNode(NodeId node) {
     trackers.resetNode(node);
     tableCapacities[node.index()] = 0;
@@ -136,8 +136,8 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
         node, /* inCurrentEpoch= */ true, state, report.commitIndex(), report.lowDisk() != 0);
     maxVersions[node.index()] = report.maxVersion();
     reachability.setReachableNodes(node, report.reachableNodes());
-    holdsAuditRecordBySlot[node.slot()] = report.holdsAuditRecord() != 0;
-    clusterClock.recordSample(node.slot(), report.epochMicros());
+    holdsAuditLogByReplica[node.replicaIndex()] = report.holdsAuditRecord() != 0;
+    clusterClock.recordSample(node.replicaIndex(), report.epochMicros());
     losses
         .getNodeCounters(node)
         .updateTotals(bootId, report::receivedCounts, report::lostCounts, nowNs);
@@ -162,13 +162,10 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
         trackers.getValidIndex(node.getPeer(0)), trackers.getValidIndex(node.getPeer(1)));
   }
 
-  private void applyVerdict(NodeId node, int stateNonce, long index, DigestVerdict verdict) {
-    if (trackers
-        .getTracker(node)
-        .getDigestStatus()
-        .applyVerdict(stateNonce, index, verdict, nowNs)) {
+  private void applyResult(NodeId node, int stateNonce, long index, DigestResult result) {
+    if (trackers.getTracker(node).getDigestStatus().applyResult(stateNonce, index, result, nowNs)) {
       divergenceCount.incrementAndGet();
-      LOG.warn("{} diverged at or before batch {}: {}", node, index, verdict);
+      LOG.warn("{} diverged at or before batch {}: {}", node, index, result);
     }
   }
 
@@ -184,7 +181,7 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
     for (NodeId node : NodeId.ALL) {
       // The nodes of a slot may share a machine, whose link the transfers of a recovery congest.
       if (getCondition(node) != NodeCondition.LIVE
-          || trackers.isSlotRecovering(node.slot(), nowNs)) {
+          || trackers.isSlotRecovering(node.replicaIndex(), nowNs)) {
         losses.clearNode(node);
       }
       if (node.role() == Role.SEQUENCER && (getReachableNodes() & Reachability.getBit(node)) == 0) {
@@ -221,7 +218,7 @@ public final class ClusterMonitor implements ClusterHealth, StageProgress {
   @Override
   public boolean holdsAuditRecord(NodeId sequencer) {
     return trackers.getTracker(sequencer).isResponsive(nowNs)
-        && holdsAuditRecordBySlot[sequencer.slot()];
+        && holdsAuditLogByReplica[sequencer.replicaIndex()];
   }
 
   @Override

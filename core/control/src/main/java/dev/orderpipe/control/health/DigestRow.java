@@ -36,7 +36,7 @@ final class DigestRow {
    * Compares from upstream to downstream. A replica votes only if it consumed the upstream
    * majority's output: otherwise two consumers of a wrong copy would outvote the correct replica.
    */
-  void compareSamples(DigestTable.VerdictHandler handler) {
+  void compareSamples(DigestTable.ResultHandler handler) {
     if (hasDifferentLogEntries()) {
       return;
     }
@@ -44,11 +44,11 @@ final class DigestRow {
     for (int i = 0; i < Role.STAGES.size(); i++) {
       Role stage = Role.STAGES.get(i);
       NodeId reference = findMajorityMember(stage, upstream);
-      for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-        NodeId node = NodeId.of(stage, slot);
-        DigestVerdict verdict = getVerdict(node, upstream, reference);
-        if (verdict != null) {
-          handler.onVerdict(node, stateNonces[node.index()], index, verdict);
+      for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+        NodeId node = NodeId.of(stage, replicaIndex);
+        DigestResult result = getResult(node, upstream, reference);
+        if (result != null) {
+          handler.onResult(node, stateNonces[node.index()], index, result);
         }
       }
       if (reference == null) {
@@ -60,9 +60,9 @@ final class DigestRow {
 
   /** A sample of a lost speculative entry is no wrong output. The link outvotes that replica. */
   private boolean hasDifferentLogEntries() {
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      int first = NodeId.of(Role.ORDER, slot).index();
-      int second = NodeId.of(Role.ORDER, slot).getPeer(0).index();
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      int first = NodeId.of(Role.ORDER, replicaIndex).index();
+      int second = NodeId.of(Role.ORDER, replicaIndex).getPeer(0).index();
       if (stateNonces[first] != ABSENT
           && stateNonces[second] != ABSENT
           && inputDigests[first] != inputDigests[second]) {
@@ -72,24 +72,24 @@ final class DigestRow {
     return false;
   }
 
-  private @Nullable DigestVerdict getVerdict(
+  private @Nullable DigestResult getResult(
       NodeId node, @Nullable NodeId upstream, @Nullable NodeId reference) {
     if (stateNonces[node.index()] == ABSENT) {
       return null;
     }
     if (!canVote(node, upstream)) {
-      return DigestVerdict.WRONG_INPUT;
+      return DigestResult.WRONG_INPUT;
     }
     if (reference != null) {
-      return hasEqualOutput(node, reference) ? DigestVerdict.CONFIRMED : DigestVerdict.WRONG_OUTPUT;
+      return hasEqualOutput(node, reference) ? DigestResult.CONFIRMED : DigestResult.WRONG_OUTPUT;
     }
     boolean contradicted = canVote(node.getPeer(0), upstream) || canVote(node.getPeer(1), upstream);
-    return contradicted ? DigestVerdict.DISPUTED : null;
+    return contradicted ? DigestResult.DISPUTED : null;
   }
 
   private @Nullable NodeId findMajorityMember(Role stage, @Nullable NodeId upstream) {
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      NodeId node = NodeId.of(stage, slot);
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      NodeId node = NodeId.of(stage, replicaIndex);
       NodeId peer = node.getPeer(0);
       if (canVote(node, upstream) && canVote(peer, upstream) && hasEqualOutput(node, peer)) {
         return node;

@@ -2,7 +2,7 @@ package dev.orderpipe.control.health;
 
 import java.util.concurrent.TimeUnit;
 
-/** The accumulated {@link DigestVerdict}s on one replica's current state. */
+/** The accumulated {@link DigestResult}s on one replica's current state. */
 final class DigestStatus {
   /** How long a third replica has to decide a dispute. */
   private static final long DISPUTE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
@@ -24,9 +24,9 @@ final class DigestStatus {
     }
   }
 
-  /** Applies a verdict, and returns whether it is the first proof that this state has diverged. */
-  boolean applyVerdict(int sampledNonce, long index, DigestVerdict verdict, long nowNs) {
-    boolean newMismatch = verdict == DigestVerdict.WRONG_OUTPUT && mismatchedNonce != sampledNonce;
+  /** Applies a result, and returns whether it is the first proof that this state has diverged. */
+  boolean applyResult(int sampledNonce, long index, DigestResult result, long nowNs) {
+    boolean newMismatch = result == DigestResult.WRONG_OUTPUT && mismatchedNonce != sampledNonce;
     if (newMismatch) {
       mismatchedNonce = sampledNonce;
       mismatchExpiryNs = nowNs + MISMATCH_RETENTION_NS;
@@ -34,7 +34,7 @@ final class DigestStatus {
     if (sampledNonce != stateNonce || hasDiverged()) {
       return newMismatch;
     }
-    switch (verdict) {
+    switch (result) {
       case CONFIRMED -> disputedIndex = index >= disputedIndex ? 0 : disputedIndex;
       case DISPUTED -> {
         if (disputedIndex == 0) {

@@ -12,15 +12,15 @@ final class DigestTable {
   /** A prime, because replicas sample at multiples of powers of two. */
   private static final int ROW_COUNT = 1021;
 
-  /** Consumes a verdict on the state that {@code node} had under {@code stateNonce}. */
-  interface VerdictHandler {
-    void onVerdict(NodeId node, int stateNonce, long index, DigestVerdict verdict);
+  /** Consumes a result on the state that {@code node} had under {@code stateNonce}. */
+  interface ResultHandler {
+    void onResult(NodeId node, int stateNonce, long index, DigestResult result);
   }
 
   private final @Nullable DigestRow[] rows = new DigestRow[ROW_COUNT];
-  private final VerdictHandler handler;
+  private final ResultHandler handler;
 
-  DigestTable(VerdictHandler handler) {
+  DigestTable(ResultHandler handler) {
     this.handler = handler;
   }
 

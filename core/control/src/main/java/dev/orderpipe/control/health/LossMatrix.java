@@ -40,17 +40,19 @@ final class LossMatrix {
     }
 
     private static LossScore[] createScores() {
-      return NodeId.ALL.stream().map(node -> new LossScore(node.slot())).toArray(LossScore[]::new);
+      return NodeId.ALL.stream()
+          .map(node -> new LossScore(node.replicaIndex()))
+          .toArray(LossScore[]::new);
     }
 
     void addCounts(
         NodeId node, NodeId peer, long receivedCount, long lostCount, boolean causedByPeer) {
-      int peerSlot = machinesByRole[node.role().index()].getSlot(peer);
-      unfilteredScores[node.index()].addCounts(peerSlot, receivedCount, lostCount);
+      int peerReplicaIndex = machinesByRole[node.role().index()].getReplicaIndex(peer);
+      unfilteredScores[node.index()].addCounts(peerReplicaIndex, receivedCount, lostCount);
       if (causedByPeer) {
-        scores[node.index()].addExplainedCount(peerSlot, receivedCount);
+        scores[node.index()].addExplainedCount(peerReplicaIndex, receivedCount);
       } else {
-        scores[node.index()].addCounts(peerSlot, receivedCount, lostCount);
+        scores[node.index()].addCounts(peerReplicaIndex, receivedCount, lostCount);
       }
     }
 
@@ -104,20 +106,23 @@ final class LossMatrix {
     }
 
     /**
-     * Returns the evidence that the node loses datagrams with both other slots, of which one loses
-     * none with the other. A faulty machine in that other slot then cannot hide the node's fault.
+     * Returns the evidence that the node loses datagrams with both other replica indexes, of which
+     * one loses none with the other. A faulty machine in that other replica index then cannot hide
+     * the node's fault.
      */
     private double getExclusiveEvidence(NodeId node) {
       double evidence = 0;
       for (int peer = 0; peer < 2; peer++) {
-        int slot = node.getPeer(peer).slot();
-        int otherSlot = node.getPeer(1 - peer).slot();
+        int replicaIndex = node.getPeer(peer).replicaIndex();
+        int otherReplicaIndex = node.getPeer(1 - peer).replicaIndex();
         if (isOutbound
-            ? getBackground(node).isLossFree(otherSlot, slot)
-            : getBackground(node).isLossFree(slot, otherSlot)) {
+            ? getBackground(node).isLossFree(otherReplicaIndex, replicaIndex)
+            : getBackground(node).isLossFree(replicaIndex, otherReplicaIndex)) {
           LossScore unfiltered = unfilteredScores[node.index()];
-          double excess = Math.min(unfiltered.getExcess(slot), unfiltered.getExcess(otherSlot));
-          evidence = Math.max(evidence, Math.min(excess, scores[node.index()].getExcess(slot)));
+          double excess =
+              Math.min(unfiltered.getExcess(replicaIndex), unfiltered.getExcess(otherReplicaIndex));
+          evidence =
+              Math.max(evidence, Math.min(excess, scores[node.index()].getExcess(replicaIndex)));
         }
       }
       return evidence;
@@ -165,8 +170,8 @@ final class LossMatrix {
     }
   }
 
-  private final MachineSlots[] machinesByRole =
-      Role.ALL.stream().map(MachineSlots::new).toArray(MachineSlots[]::new);
+  private final MachineIndexes[] machinesByRole =
+      Role.ALL.stream().map(MachineIndexes::new).toArray(MachineIndexes[]::new);
   private final BackgroundLoss[] backgroundsByRole =
       Arrays.stream(machinesByRole).map(BackgroundLoss::new).toArray(BackgroundLoss[]::new);
   private final Direction inbound = new Direction(/* isOutbound= */ false);
@@ -184,7 +189,7 @@ final class LossMatrix {
   }
 
   void updatePlacement(BiPredicate<NodeId, NodeId> isSameHost) {
-    for (MachineSlots machines : machinesByRole) {
+    for (MachineIndexes machines : machinesByRole) {
       machines.updatePlacement(isSameHost);
     }
   }
@@ -224,7 +229,7 @@ final class LossMatrix {
         sender, receiver, receivedCount, lostCount, causedByReceiver && !causedBySender);
   }
 
-  /** Gateways are spread over the slots, so no single gateway can get a node ejected. */
+  /** Gateways are spread over the replica indexes, so no single gateway can get a node ejected. */
   private void addGatewaySample(NodeId sender, int gatewayId, long receivedCount, long lostCount) {
     if (sender.role() == Role.REPLY) {
       outbound.scores[sender.index()].addCounts(

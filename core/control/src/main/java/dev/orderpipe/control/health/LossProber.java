@@ -88,8 +88,8 @@ public final class LossProber {
   }
 
   /**
-   * A node in the slot of one that was just ejected for loss may share its machine. A reply replica
-   * sends so little that it would otherwise take seconds to become a suspect.
+   * A node in the replica index of one that was just ejected for loss may share its machine. A
+   * reply replica sends so little that it would otherwise take seconds to become a suspect.
    */
   private void probeNextNeighbor() {
     for (int i = 0; i < NodeId.COUNT; i++) {
@@ -107,10 +107,10 @@ public final class LossProber {
   private @Nullable NodeId keepIfNeighbor(NodeId node, EjectionCause cause) {
     boolean hasLossyNeighbor = false;
     for (Role role : Role.ALL) {
-      hasLossyNeighbor |= ejectionCauses.apply(NodeId.of(role, node.slot())) == cause;
+      hasLossyNeighbor |= ejectionCauses.apply(NodeId.of(role, node.replicaIndex())) == cause;
     }
     return hasLossyNeighbor
-            && node.slot() != self.slot()
+            && node.replicaIndex() != self.replicaIndex()
             && ejectionCauses.apply(node) == EjectionCause.NONE
             && !monitor.getLosses().hasBackgroundLoss(node)
         ? keepIfEjectable(node)
@@ -145,7 +145,9 @@ public final class LossProber {
         && monitor.getCondition(node).isProgressing();
   }
 
-  /** Includes an ejected node, because a leader's probes do not clear one in its own slot. */
+  /**
+   * Includes an ejected node, because a leader's probes do not clear one in its own replica index.
+   */
   private @Nullable NodeId keepIfLossy(NodeId node, EjectionCause cause) {
     boolean lossy =
         monitor.getLosses().hasFault(node, cause) || ejectionCauses.apply(node) == cause;

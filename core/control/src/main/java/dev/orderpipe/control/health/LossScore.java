@@ -5,7 +5,7 @@ import java.util.Arrays;
 
 /**
  * The evidence that one node loses datagrams in one direction: a CUSUM of the losses above a
- * tolerated rate, kept separately for the peers in each of the three slots.
+ * tolerated rate, kept separately for the peers in each of the three replica indexes.
  */
 final class LossScore {
   /** The loss rate at which a sum neither grows nor decays. */
@@ -37,55 +37,61 @@ final class LossScore {
   private final double[] sums = new double[NodeId.GROUP_SIZE];
   private final long[] pendingReceivedCounts = new long[NodeId.GROUP_SIZE];
   private final long[] pendingLostCounts = new long[NodeId.GROUP_SIZE];
-  private final LossFreeRun run;
-  private final int ownSlot;
+  private final LossFreeCounter run;
+  private final int ownReplicaIndex;
   private long datagramsSinceLoss;
   private double datagramsSinceReset;
   private boolean hasNewLoss;
 
-  LossScore(int ownSlot) {
-    this(ownSlot, LOSS_FREE_RUN_DATAGRAMS);
+  LossScore(int ownReplicaIndex) {
+    this(ownReplicaIndex, LOSS_FREE_RUN_DATAGRAMS);
   }
 
   /** A run of {@code lossFreeRunDatagrams} without a loss clears the sums. */
-  LossScore(int ownSlot, long lossFreeRunDatagrams) {
-    this.ownSlot = ownSlot;
-    run = new LossFreeRun(lossFreeRunDatagrams);
+  LossScore(int ownReplicaIndex, long lossFreeRunDatagrams) {
+    this.ownReplicaIndex = ownReplicaIndex;
+    run = new LossFreeCounter(lossFreeRunDatagrams);
   }
 
-  void addCounts(int peerSlot, long receivedCount, long lostCount) {
-    pendingReceivedCounts[peerSlot] += receivedCount;
-    pendingLostCounts[peerSlot] += lostCount;
+  void addCounts(int peerReplicaIndex, long receivedCount, long lostCount) {
+    pendingReceivedCounts[peerReplicaIndex] += receivedCount;
+    pendingLostCounts[peerReplicaIndex] += lostCount;
   }
 
   /**
    * Takes datagrams whose losses the peer's fault explains. It also explains those that were
    * counted before it was found.
    */
-  void addExplainedCount(int peerSlot, long receivedCount) {
-    sums[peerSlot] = Math.max(0, sums[peerSlot] - receivedCount * TOLERATED_LOSS_RATE);
+  void addExplainedCount(int peerReplicaIndex, long receivedCount) {
+    sums[peerReplicaIndex] =
+        Math.max(0, sums[peerReplicaIndex] - receivedCount * TOLERATED_LOSS_RATE);
   }
 
-  /** Takes the added counts as one sample per slot, because a burst affects all of its links. */
+  /**
+   * Takes the added counts as one sample per replica index, because a burst affects all of its
+   * links.
+   */
   void updateSums() {
     hasNewLoss = false;
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      if (pendingReceivedCounts[slot] + pendingLostCounts[slot] > 0) {
-        addSample(slot, pendingReceivedCounts[slot], pendingLostCounts[slot]);
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      if (pendingReceivedCounts[replicaIndex] + pendingLostCounts[replicaIndex] > 0) {
+        addSample(
+            replicaIndex, pendingReceivedCounts[replicaIndex], pendingLostCounts[replicaIndex]);
       }
     }
     Arrays.fill(pendingReceivedCounts, 0);
     Arrays.fill(pendingLostCounts, 0);
   }
 
-  private void addSample(int peerSlot, long receivedCount, long lostCount) {
-    sums[peerSlot] =
-        Math.clamp(sums[peerSlot] + computeExcess(receivedCount, lostCount), 0, MAX_SUM);
+  private void addSample(int peerReplicaIndex, long receivedCount, long lostCount) {
+    sums[peerReplicaIndex] =
+        Math.clamp(sums[peerReplicaIndex] + computeExcess(receivedCount, lostCount), 0, MAX_SUM);
     datagramsSinceReset += Math.min((double) receivedCount, MAX_SAMPLE_DATAGRAMS);
     hasNewLoss |= lostCount > 0;
     datagramsSinceLoss = lostCount > 0 ? 0 : datagramsSinceLoss + receivedCount;
-    // Datagrams within a slot may never leave the machine, so their arrival proves nothing.
-    run.addSample(peerSlot == ownSlot ? 0 : receivedCount, lostCount);
+    // Datagrams within a replica index may never leave the machine, so their arrival proves
+    // nothing.
+    run.addSample(peerReplicaIndex == ownReplicaIndex ? 0 : receivedCount, lostCount);
     if (run.isComplete()) {
       Arrays.fill(sums, 0);
     }
@@ -114,15 +120,15 @@ final class LossScore {
   }
 
   /**
-   * Returns the excess losses without those of the worst slot, which one faulty peer, link or
-   * machine at the other end would explain.
+   * Returns the excess losses without those of the worst replica index, which one faulty peer, link
+   * or machine at the other end would explain.
    */
   double getEvidence() {
     return getTotalExcess() - Math.max(sums[0], Math.max(sums[1], sums[2]));
   }
 
-  double getExcess(int peerSlot) {
-    return sums[peerSlot];
+  double getExcess(int peerReplicaIndex) {
+    return sums[peerReplicaIndex];
   }
 
   double getTotalExcess() {

@@ -21,7 +21,7 @@ final class Reachability {
   }
 
   void setReachableNodes(NodeId sequencer, int nodeSet) {
-    nodeSets[sequencer.slot()] = nodeSet;
+    nodeSets[sequencer.replicaIndex()] = nodeSet;
   }
 
   /** Returns whether a sequencer other than this one and {@code node} itself reaches the node. */
@@ -30,7 +30,7 @@ final class Reachability {
   }
 
   private boolean reaches(NodeId sequencer, NodeId node) {
-    return !sequencer.equals(node) && (nodeSets[sequencer.slot()] & getBit(node)) != 0;
+    return !sequencer.equals(node) && (nodeSets[sequencer.replicaIndex()] & getBit(node)) != 0;
   }
 
   /**
@@ -39,8 +39,9 @@ final class Reachability {
    */
   @Nullable Role findStageReachedOnlyByPeer(int ownNodeSet, int excludedSet) {
     boolean peerReachesAll =
-        findUnreachableStage(nodeSets[self.getPeer(0).slot()] & ~excludedSet) == null
-            || findUnreachableStage(nodeSets[self.getPeer(1).slot()] & ~excludedSet) == null;
+        findUnreachableStage(nodeSets[self.getPeer(0).replicaIndex()] & ~excludedSet) == null
+            || findUnreachableStage(nodeSets[self.getPeer(1).replicaIndex()] & ~excludedSet)
+                == null;
     return peerReachesAll ? findUnreachableStage(ownNodeSet & ~excludedSet) : null;
   }
 

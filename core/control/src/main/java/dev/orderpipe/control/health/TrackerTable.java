@@ -31,9 +31,10 @@ final class TrackerTable {
         getValidIndex(NodeId.of(stage, 2)));
   }
 
-  boolean isSlotRecovering(int slot, long nowNs) {
+  boolean isSlotRecovering(int replicaIndex, long nowNs) {
     for (int i = 0; i < Role.ALL.size(); i++) {
-      NodeCondition condition = getTracker(NodeId.of(Role.ALL.get(i), slot)).getCondition(nowNs);
+      NodeCondition condition =
+          getTracker(NodeId.of(Role.ALL.get(i), replicaIndex)).getCondition(nowNs);
       if (condition == NodeCondition.LOADING || condition == NodeCondition.CATCHING_UP) {
         return true;
       }

@@ -24,8 +24,8 @@ final class CatchUpTimers {
 
   private final long timeoutNs;
 
-  CatchUpTimers(Duration refillDelay) {
-    timeoutNs = Math.max(refillDelay.toNanos(), MIN_TIMEOUT.toNanos());
+  CatchUpTimers(Duration replacementDelay) {
+    timeoutNs = Math.max(replacementDelay.toNanos(), MIN_TIMEOUT.toNanos());
     Arrays.fill(deadlinesNs, NOT_BEHIND);
   }
 

@@ -8,12 +8,12 @@ import dev.orderpipe.control.state.ControlRecord;
 import dev.orderpipe.control.state.ControlRecord.SlotReplaced;
 import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.slot.Assignment;
-import dev.orderpipe.protocol.slot.ReplaceVerdict;
-import dev.orderpipe.protocol.slot.SlotMessage;
-import dev.orderpipe.protocol.slot.SlotMessage.HostResponse;
-import dev.orderpipe.protocol.slot.SlotMessage.ReplaceRequest;
-import dev.orderpipe.protocol.slot.SlotMessage.ReplaceResponse;
+import dev.orderpipe.protocol.replicaIndex.Assignment;
+import dev.orderpipe.protocol.replicaIndex.ReplaceResult;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.HostResponse;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.ReplaceRequest;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.ReplaceResponse;
 import dev.orderpipe.protocol.transport.SlotChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -27,7 +27,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Moves one slot at a time, on an operator's request or to refill it from the spare machines. */
+/**
+ * Moves one slot at a time, on an operator's request or to replace its node from the spare
+ * machines.
+ */
 final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
   private static final Logger LOG = LoggerFactory.getLogger(ReplacementPolicy.class);
 
@@ -38,7 +41,7 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
 
   private final ReplacementContext context;
   private final ReplacementRules rules;
-  private final RefillSchedule schedule;
+  private final ReplacementScheduler schedule;
   private final Consumer<String> abdication;
   private @Nullable HostSelection selection;
   private @Nullable Requester requester;
@@ -57,11 +60,13 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
   ReplacementPolicy(
       ReplacementContext context,
       ClusterHealth health,
-      RefillSchedule schedule,
+      ReplacementScheduler schedule,
       Consumer<String> abdication) {
     this.context = context;
     this.abdication = abdication;
-    rules = new ReplacementRules(health, context.refill().domains(), context.channel()::getAddress);
+    rules =
+        new ReplacementRules(
+            health, context.replacement().domains(), context.channel()::getAddress);
     this.schedule = schedule;
     token = context.random().nextLong();
   }
@@ -76,7 +81,7 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
       return findLostReplacement();
     }
     storeDeadlineNs = NO_DEADLINE;
-    if (!context.refill().spares().isEmpty()) {
+    if (!context.replacement().spares().isEmpty()) {
       schedule.recordAssessments(state, health, /* isIsolated= */ false, nowNs);
       for (NodeId node : NodeId.ALL) {
         reviewSlot(node, state, nowNs);
@@ -91,7 +96,7 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
       selection.onResponse(response);
     } else if (message instanceof ReplaceRequest request) {
       Requester sender = new Requester(request.nonce(), principal, source);
-      sendVerdict(sender, acceptRequest(request, sender));
+      sendResult(sender, acceptRequest(request, sender));
     }
   }
 
@@ -126,38 +131,40 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
 
   private void reviewSlot(NodeId node, SequencerState state, long nowNs) {
     if (selection == null && schedule.isDue(node, nowNs) && rules.isReplaceable(node, state)) {
-      List<InetAddress> spares = new ArrayList<>(context.refill().spares());
+      List<InetAddress> spares = new ArrayList<>(context.replacement().spares());
       spares.removeIf(host -> rules.isOnHost(node, host) || !rules.isSeparateFromPeers(node, host));
       Collections.shuffle(spares, context.random());
       startSelection(
           node,
           spares,
-          context.refill().maxNodesPerSpare(),
+          context.replacement().maxNodesPerSpare(),
           /* acceptsSaturated= */ rules.isSilent(node));
     }
   }
 
-  /** A request cancels the selection for a refill, since failing ones can follow each other. */
-  private ReplaceVerdict acceptRequest(ReplaceRequest request, Requester sender) {
+  /**
+   * A request cancels the selection for a replacement, since failing ones can follow each other.
+   */
+  private ReplaceResult acceptRequest(ReplaceRequest request, Requester sender) {
     if (requester != null) {
-      return sender.equals(requester) ? ReplaceVerdict.PENDING : ReplaceVerdict.BUSY;
+      return sender.equals(requester) ? ReplaceResult.PENDING : ReplaceResult.BUSY;
     } else if (request.token() != token) {
-      return ReplaceVerdict.PENDING;
+      return ReplaceResult.PENDING;
     }
     token = context.random().nextLong();
     if (isCommitPending()) {
-      return ReplaceVerdict.PENDING;
+      return ReplaceResult.PENDING;
     } else if (rules.isOnHost(request.node(), request.host())) {
-      return ReplaceVerdict.COMMITTED;
+      return ReplaceResult.COMMITTED;
     } else if (!rules.isSeparateFromPeers(request.node(), request.host())) {
-      return ReplaceVerdict.SHARED_FAILURE_DOMAIN;
+      return ReplaceResult.SHARED_FAILURE_DOMAIN;
     } else if (!rules.isReplaceable(request.node(), Objects.requireNonNull(latestState))) {
-      return ReplaceVerdict.GROUP_NOT_READY;
+      return ReplaceResult.GROUP_NOT_READY;
     }
     requester = sender;
     startSelection(
         request.node(), List.of(request.host()), Integer.MAX_VALUE, /* acceptsSaturated= */ true);
-    return ReplaceVerdict.PENDING;
+    return ReplaceResult.PENDING;
   }
 
   private void startSelection(
@@ -173,9 +180,9 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
     InetAddress host = current.getReservedHost();
     boolean hasReturned = requester == null && !schedule.isDue(node, nowNs);
     if (hasReturned || !rules.isReplaceable(node, state)) {
-      endSelection(ReplaceVerdict.GROUP_NOT_READY);
+      endSelection(ReplaceResult.GROUP_NOT_READY);
     } else if (host != null) {
-      endSelection(ReplaceVerdict.PENDING);
+      endSelection(ReplaceResult.PENDING);
       return replaceSlot(node, host);
     } else if (current.hasFailed()) {
       LOG.warn(
@@ -183,7 +190,7 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
               + " disk space",
           node);
       schedule.recordFailure(node, nowNs);
-      endSelection(ReplaceVerdict.HOST_UNAVAILABLE);
+      endSelection(ReplaceResult.HOST_UNAVAILABLE);
     } else {
       current.sendRequests(
           context::sendToSupervisor, OpenOrderLimitPolicy.computeUsableCapacity(state), nowNs);
@@ -198,23 +205,24 @@ final class ReplacementPolicy implements Policy, SlotChannel.MessageListener {
       return null;
     }
     stampedVersion++;
-    return new SlotReplaced(node, context.refill().getSlotAddress(host, context.partition(), node));
+    return new SlotReplaced(
+        node, context.replacement().getSlotAddress(host, context.partition(), node));
   }
 
-  private void endSelection(ReplaceVerdict verdict) {
+  private void endSelection(ReplaceResult result) {
     token = context.random().nextLong();
     if (requester != null) {
-      sendVerdict(requester, verdict);
+      sendResult(requester, result);
     }
     selection = null;
     requester = null;
   }
 
-  private void sendVerdict(Requester target, ReplaceVerdict verdict) {
+  private void sendResult(Requester target, ReplaceResult result) {
     context
         .channel()
         .sendMessage(
-            new ReplaceResponse(target.nonce(), token, verdict),
+            new ReplaceResponse(target.nonce(), token, result),
             target.principal(),
             target.address());
   }

@@ -7,7 +7,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.FailureDomains;
 import dev.orderpipe.protocol.record.EjectionCause;
-import dev.orderpipe.protocol.slot.SlotTable;
+import dev.orderpipe.protocol.replicaIndex.SlotTable;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.function.Function;
@@ -37,7 +37,7 @@ final class ReplacementRules {
   }
 
   /**
-   * Returns whether the group can do without the node's disk. A new occupant is not live until it
+   * Returns whether the group can do without the node's disk. A new instance is not live until it
    * has caught up, so a group replaces one slot at a time.
    */
   boolean isReplaceable(NodeId node, SequencerState state) {

@@ -11,11 +11,11 @@ import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.Sessions;
-import dev.orderpipe.protocol.config.RefillConfig;
+import dev.orderpipe.protocol.config.ReplacementConfig;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.record.EjectionCause;
-import dev.orderpipe.protocol.slot.SlotMessage.HostRequest;
-import dev.orderpipe.protocol.slot.SlotMessage.HostResponse;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.HostRequest;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.HostResponse;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Refills a slot on scratch objects. Loading and linking that code would otherwise stall the
+ * Replaces a slot on scratch objects. Loading and linking that code would otherwise stall the
  * polling thread of a loaded leader for hundreds of milliseconds.
  */
 final class ReplacementWarmUp {
@@ -49,14 +49,15 @@ final class ReplacementWarmUp {
   private ReplacementWarmUp() {}
 
   /** {@code monitor} must not have received a report yet. */
-  static void refillScratchSlot(ReplacementContext context, ClusterMonitor monitor) {
+  static void replaceScratchNode(ReplacementContext context, ClusterMonitor monitor) {
     InetAddress wildcard = new InetSocketAddress(0).getAddress();
-    RefillConfig refill = context.refill().withSpares(List.of(wildcard), Duration.ofNanos(1));
+    ReplacementConfig replacement =
+        context.replacement().withSpares(List.of(wildcard), Duration.ofNanos(1));
     ReplacementContext scratch =
         new ReplacementContext(
             context.partition(),
             context.self(),
-            refill,
+            replacement,
             context.channel().createLoopback(),
             context.random());
     BatchWriter batch = new BatchWriter(Limits.MIN_DATAGRAM_BYTES);
@@ -74,7 +75,7 @@ final class ReplacementWarmUp {
     ClusterHealth health = new ScratchHealth();
     SequencerState state = new SequencerState();
     ReplacementPolicy policy =
-        new ReplacementPolicy(scratch, health, new RefillSchedule(scratch), _ -> {});
+        new ReplacementPolicy(scratch, health, new ReplacementScheduler(scratch), _ -> {});
     scratch
         .channel()
         .setMessageListener(

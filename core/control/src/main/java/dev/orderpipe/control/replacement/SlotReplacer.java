@@ -4,9 +4,9 @@ import dev.orderpipe.control.health.ClusterMonitor;
 import dev.orderpipe.control.health.NodeCondition;
 import dev.orderpipe.control.policy.Policy;
 import dev.orderpipe.control.state.SequencerState;
-import dev.orderpipe.protocol.slot.Assignment;
-import dev.orderpipe.protocol.slot.SlotMessage;
-import dev.orderpipe.protocol.slot.SlotTable;
+import dev.orderpipe.protocol.replicaIndex.Assignment;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage;
+import dev.orderpipe.protocol.replicaIndex.SlotTable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -20,9 +20,9 @@ public final class SlotReplacer {
   private final ReplacementContext context;
   private final SequencerState committed;
   private final ClusterMonitor monitor;
-  private final RefillSchedule schedule;
+  private final ReplacementScheduler schedule;
 
-  /** The table whose occupants the monitor's assessment refers to. */
+  /** The table whose instances the monitor's assessment refers to. */
   private SlotTable assessedTable;
 
   private long nextNotificationNs;
@@ -33,13 +33,13 @@ public final class SlotReplacer {
     this.context = context;
     this.committed = committed;
     this.monitor = monitor;
-    schedule = new RefillSchedule(context);
+    schedule = new ReplacementScheduler(context);
     assessedTable = context.channel().getTable();
   }
 
   /** Must precede the first report to the monitor. */
   public void warmUp() {
-    ReplacementWarmUp.refillScratchSlot(context, monitor);
+    ReplacementWarmUp.replaceScratchNode(context, monitor);
   }
 
   /** Returns the policy of a new view. {@code abdication} gives that view up, with a cause. */
@@ -89,7 +89,7 @@ public final class SlotReplacer {
     }
   }
 
-  /** Runs in every state of the log, because recovery may be waiting for the new occupant. */
+  /** Runs in every state of the log, because recovery may be waiting for the new instance. */
   private void notifySupervisors() {
     for (Assignment assignment : assessedTable.assignments()) {
       if (monitor.getCondition(assignment.node()) == NodeCondition.UNRESPONSIVE) {

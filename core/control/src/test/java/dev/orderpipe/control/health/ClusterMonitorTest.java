@@ -172,8 +172,9 @@ class ClusterMonitorTest {
     assertThat(monitor.getCondition(RISK.get(0))).isEqualTo(NodeCondition.LIVE);
   }
 
-  private void reportRiskIndexes(long... indexesBySlot) {
-    RISK.forEach(node -> cluster.editReport(node).appliedIndex(indexesBySlot[node.slot()]));
+  private void reportRiskIndexes(long... indexesByReplica) {
+    RISK.forEach(
+        node -> cluster.editReport(node).appliedIndex(indexesByReplica[node.replicaIndex()]));
     cluster.runForMillis(STEP_MILLIS);
   }
 }

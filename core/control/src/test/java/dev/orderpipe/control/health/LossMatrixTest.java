@@ -62,12 +62,12 @@ class LossMatrixTest {
             10_000,
             0.01,
             (sender, receiver) ->
-                (sender.slot() == 0) != (receiver < NodeId.COUNT && receiver % 3 == 0));
+                (sender.replicaIndex() == 0) != (receiver < NodeId.COUNT && receiver % 3 == 0));
 
-    assertThat(faults.keySet()).hasSize(Role.ALL.size()).allMatch(node -> node.slot() == 0);
+    assertThat(faults.keySet()).hasSize(Role.ALL.size()).allMatch(node -> node.replicaIndex() == 0);
   }
 
-  /** With 3 hosts, all nodes of a machine have one slot. */
+  /** With 3 hosts, all nodes of a machine have one replica index. */
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 5, 6, 8, 12})
   void attributesLossOfEachMachineOfAPlacementToItsNodes(int hostCount) {
@@ -129,7 +129,7 @@ class LossMatrixTest {
   @Test
   void toleratesGeneralLossAfterBothPeersRestarted() {
     collectFaults(3000, 0.01, (_, _) -> true);
-    NodeId.ALL.stream().filter(node -> node.slot() != 0).forEach(matrix::clearNode);
+    NodeId.ALL.stream().filter(node -> node.replicaIndex() != 0).forEach(matrix::clearNode);
 
     assertThat(collectFaults(3000, 0.01, (_, _) -> true)).isEmpty();
   }
@@ -164,17 +164,19 @@ class LossMatrixTest {
   @Test
   void neverAccusesTheReceiversOfTwoLossyMachines() {
     for (int period = 0; period < 100; period++) {
-      collectFaults(1000, 0.01, (sender, receiver) -> sender.slot() == 0 && receiver % 3 != 0);
+      collectFaults(
+          1000, 0.01, (sender, receiver) -> sender.replicaIndex() == 0 && receiver % 3 != 0);
       Map<NodeId, EjectionCause> faults =
           collectFaults(
               3000,
               0.01,
-              (sender, receiver) -> sender.slot() != 2 && receiver % 3 != sender.slot());
+              (sender, receiver) ->
+                  sender.replicaIndex() != 2 && receiver % 3 != sender.replicaIndex());
 
       assertThat(faults.keySet())
           .as("period %d", period)
           .contains(NodeId.of(Role.SEQUENCER, 1))
-          .noneMatch(node -> node.slot() == 2);
+          .noneMatch(node -> node.replicaIndex() == 2);
       collectFaults(3000, 0, (_, _) -> false);
     }
   }

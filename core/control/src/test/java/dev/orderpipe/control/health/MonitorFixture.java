@@ -41,8 +41,8 @@ final class MonitorFixture implements Clock {
     return new ReplicaReportEncoder().wrap(reports.get(replica.index()), 0);
   }
 
-  SequencerReportEncoder editSequencerReport(int slot) {
-    return new SequencerReportEncoder().wrap(reports.get(slot), 0);
+  SequencerReportEncoder editSequencerReport(int replicaIndex) {
+    return new SequencerReportEncoder().wrap(reports.get(replicaIndex), 0);
   }
 
   void runForMillis(int durationMillis) {

@@ -10,7 +10,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a {@link TradingDayPolicy} on three wall clocks. Slot 0 is the leader. */
+/** Runs a {@link TradingDayPolicy} on three wall clocks. Replica index 0 is the leader. */
 final class CalendarFixture implements Clock {
   private static final long TICK_MICROS = 100_000;
 
@@ -39,7 +39,7 @@ final class CalendarFixture implements Clock {
     startView(schedule);
   }
 
-  /** Sets the clocks' errors by slot, and runs until the policy has reacted. */
+  /** Sets the clocks' errors by replica index, and runs until the policy has reacted. */
   String setErrors(Duration first, Duration second, Duration third) {
     errorsMicros[0] = first.toSeconds() * 1_000_000;
     errorsMicros[1] = second.toSeconds() * 1_000_000;
@@ -72,8 +72,8 @@ final class CalendarFixture implements Clock {
     for (long elapsed = 0; elapsed < seconds * 1_000_000L; elapsed += TICK_MICROS) {
       monotonicMicros += TICK_MICROS;
       trueMicros += TICK_MICROS;
-      for (int slot = 0; slot < errorsMicros.length; slot++) {
-        clock.recordSample(slot, trueMicros + errorsMicros[slot]);
+      for (int replicaIndex = 0; replicaIndex < errorsMicros.length; replicaIndex++) {
+        clock.recordSample(replicaIndex, trueMicros + errorsMicros[replicaIndex]);
       }
       clock.updateAgreement();
       runner.log.setTimestampMicros(clock.getEpochMicros());

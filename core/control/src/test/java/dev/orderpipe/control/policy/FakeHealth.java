@@ -37,9 +37,9 @@ public final class FakeHealth implements ClusterHealth {
     faults.put(node, EjectionCause.SILENCE);
   }
 
-  void setConditions(Role role, NodeCondition... conditionsBySlot) {
-    for (int slot = 0; slot < conditionsBySlot.length; slot++) {
-      conditions.put(NodeId.of(role, slot), conditionsBySlot[slot]);
+  void setConditions(Role role, NodeCondition... conditionsByReplica) {
+    for (int replicaIndex = 0; replicaIndex < conditionsByReplica.length; replicaIndex++) {
+      conditions.put(NodeId.of(role, replicaIndex), conditionsByReplica[replicaIndex]);
     }
   }
 

@@ -109,9 +109,10 @@ class OpenOrderLimitPolicyTest {
         new Configure(new PartitionSettings(0, 1, accountCount, CEILING), 1, 2));
   }
 
-  private List<ControlRecord> reportCapacities(long... capacitiesBySlot) {
-    for (int slot = 0; slot < capacitiesBySlot.length; slot++) {
-      runner.health.tableCapacities.put(NodeId.of(Role.RISK, slot), capacitiesBySlot[slot]);
+  private List<ControlRecord> reportCapacities(long... capacitiesByReplica) {
+    for (int replicaIndex = 0; replicaIndex < capacitiesByReplica.length; replicaIndex++) {
+      runner.health.tableCapacities.put(
+          NodeId.of(Role.RISK, replicaIndex), capacitiesByReplica[replicaIndex]);
     }
     return runner.runForMillis(100);
   }

@@ -28,8 +28,9 @@ class UndatedIdLimitPolicyTest {
   }
 
   private List<ControlRecord> reportCapacities(long... capacities) {
-    for (int slot = 0; slot < capacities.length; slot++) {
-      runner.health.tableCapacities.put(NodeId.of(Role.ORDER, slot), capacities[slot]);
+    for (int replicaIndex = 0; replicaIndex < capacities.length; replicaIndex++) {
+      runner.health.tableCapacities.put(
+          NodeId.of(Role.ORDER, replicaIndex), capacities[replicaIndex]);
     }
     return runner.runForMillis(100);
   }

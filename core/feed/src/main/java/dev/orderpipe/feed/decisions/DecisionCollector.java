@@ -29,7 +29,9 @@ public final class DecisionCollector implements Agent, MessageHandler {
   public DecisionCollector(Transport transport, Clock clock) {
     this.clock = clock;
     Arrays.setAll(
-        sources, slot -> new DecisionSource(transport.getOutbox(NodeId.of(Role.REPLY, slot))));
+        sources,
+        replicaIndex ->
+            new DecisionSource(transport.getOutbox(NodeId.of(Role.REPLY, replicaIndex))));
   }
 
   /** Returns the batch that is confirmed next. */
@@ -45,9 +47,9 @@ public final class DecisionCollector implements Agent, MessageHandler {
 
   /** Returns a queue that starts with the next batch's decisions, once those are confirmed. */
   public @Nullable DecisionQueue findConfirmedBatch() {
-    for (int slot = 0; slot < sources.length; slot++) {
-      DecisionQueue queue = sources[slot].getQueue();
-      if (queue.hasSameBatch(sources[(slot + 1) % sources.length].getQueue())) {
+    for (int replicaIndex = 0; replicaIndex < sources.length; replicaIndex++) {
+      DecisionQueue queue = sources[replicaIndex].getQueue();
+      if (queue.hasSameBatch(sources[(replicaIndex + 1) % sources.length].getQueue())) {
         return queue;
       }
     }
@@ -97,7 +99,7 @@ public final class DecisionCollector implements Agent, MessageHandler {
     NodeId node = sender.getNode();
     if (type == MessageType.DECISIONS && length >= DecisionsDecoder.BLOCK_LENGTH && node != null) {
       message.wrap(buffer, offset, DecisionsDecoder.BLOCK_LENGTH, DecisionsDecoder.SCHEMA_VERSION);
-      sources[node.slot()].onDecisions(message, offset + length, clock.getMonotonicNs());
+      sources[node.replicaIndex()].onDecisions(message, offset + length, clock.getMonotonicNs());
     }
   }
 
@@ -122,11 +124,15 @@ public final class DecisionCollector implements Agent, MessageHandler {
     return deadlineNs;
   }
 
-  private long getFirstIndex(int slot, long nowNs) {
-    return sources[slot].isResponsive(nowNs) ? sources[slot].getFirstIndex() : Long.MAX_VALUE;
+  private long getFirstIndex(int replicaIndex, long nowNs) {
+    return sources[replicaIndex].isResponsive(nowNs)
+        ? sources[replicaIndex].getFirstIndex()
+        : Long.MAX_VALUE;
   }
 
-  private long getLastIndex(int slot, long nowNs) {
-    return sources[slot].isResponsive(nowNs) ? sources[slot].getReleasedIndex() : -1;
+  private long getLastIndex(int replicaIndex, long nowNs) {
+    return sources[replicaIndex].isResponsive(nowNs)
+        ? sources[replicaIndex].getReleasedIndex()
+        : -1;
   }
 }

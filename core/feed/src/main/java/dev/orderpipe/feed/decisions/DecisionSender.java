@@ -62,7 +62,8 @@ public final class DecisionSender implements Agent, MessageHandler {
     ring = new DecisionRing(appliedIndex + 1);
     maxMessageBytes = transport.getMaxMessageLength();
     Arrays.setAll(
-        receivers, slot -> new Receiver(transport.getOutbox(NodeId.of(Role.SEQUENCER, slot))));
+        receivers,
+        replicaIndex -> new Receiver(transport.getOutbox(NodeId.of(Role.SEQUENCER, replicaIndex))));
   }
 
   /** Returns false while another batch would displace decisions that two records do not hold. */
@@ -103,7 +104,7 @@ public final class DecisionSender implements Agent, MessageHandler {
       return;
     }
     request.wrap(buffer, offset, length, DecisionRequestDecoder.SCHEMA_VERSION);
-    Receiver receiver = receivers[node.slot()];
+    Receiver receiver = receivers[node.replicaIndex()];
     if (request.resend() != 0 || request.chunkKey() > receiver.cursor.getKey()) {
       receiver.cursor.seek(request.chunkKey());
     }

@@ -67,7 +67,7 @@ public final class FeedClient {
   private @Nullable MessageSource stream;
   private long nextNonce;
   private @Nullable FeedClient searchClient;
-  private int searchSlot;
+  private int searchReplicaIndex;
   private long nextSearchNs;
 
   /** The end of the range of {@link #fetchRange}, or 0. */
@@ -107,9 +107,11 @@ public final class FeedClient {
     return new FeedClient(environment, settings, keyring, subscriberId, site);
   }
 
-  /** Returns the newest address of the sequencer in {@code slot} that any answer has named. */
-  public InetSocketAddress getAddress(int slot) {
-    return getSite().sequencers().get(slot);
+  /**
+   * Returns the newest address of the sequencer at {@code replicaIndex} that any answer has named.
+   */
+  public InetSocketAddress getAddress(int replicaIndex) {
+    return getSite().sequencers().get(replicaIndex);
   }
 
   /**
@@ -130,11 +132,11 @@ public final class FeedClient {
     }
     try {
       searchClient.fetchEntries(
-          current.otherSequencers().get(searchSlot), Long.MAX_VALUE, /* maxWaitMs= */ 0);
+          current.otherSequencers().get(searchReplicaIndex), Long.MAX_VALUE, /* maxWaitMs= */ 0);
     } catch (IOException _) {
       // The other site may be lost. The next search asks another of its sequencers.
     }
-    searchSlot = (searchSlot + 1) % NodeId.GROUP_SIZE;
+    searchReplicaIndex = (searchReplicaIndex + 1) % NodeId.GROUP_SIZE;
     long endNs = environment.getClock().getMonotonicNs();
     // Timeouts at a lost primary must leave a subscriber of the standby most of its time.
     nextSearchNs = endNs + Math.max(SEARCH_INTERVAL_NS, isOutage ? 0 : 10 * (endNs - startNs));
@@ -187,7 +189,10 @@ public final class FeedClient {
       for (NodeId sequencer : NodeId.getGroup(Role.SEQUENCER)) {
         try {
           sendRequest(
-              getAddress(sequencer.slot()), sequence, /* maxWaitMs= */ 0, TicketTable.NO_TICKET);
+              getAddress(sequencer.replicaIndex()),
+              sequence,
+              /* maxWaitMs= */ 0,
+              TicketTable.NO_TICKET);
           readResponse();
           SplitList list = SplitList.readFrom(response);
           if (list.lastSequence() >= sequence) {

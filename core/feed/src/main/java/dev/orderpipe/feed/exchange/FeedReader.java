@@ -48,7 +48,7 @@ public final class FeedReader implements Closeable {
   private long nextSequence;
   private long previousDigest;
   private long lastKnownSequence;
-  private int slot;
+  private int replicaIndex;
 
   /** Whether a handler has thrown, so that a stream would continue too far ahead. */
   private boolean hasUnpassedRecords;
@@ -58,16 +58,16 @@ public final class FeedReader implements Closeable {
   private boolean usesLiveReceivers;
   private @Nullable LiveReceivers receivers;
 
-  /** Starts at {@code firstSequence}, with the sequencer in {@code slot}. */
-  public FeedReader(FeedClient client, long firstSequence, int slot) {
-    this(client, firstSequence, UNKNOWN_DIGEST, slot);
+  /** Starts at {@code firstSequence}, with the sequencer at {@code replicaIndex}. */
+  public FeedReader(FeedClient client, long firstSequence, int replicaIndex) {
+    this(client, firstSequence, UNKNOWN_DIGEST, replicaIndex);
   }
 
   /** Continues only the history in which {@code firstSequence - 1} has {@code previousDigest}. */
-  public FeedReader(FeedClient client, long firstSequence, long previousDigest, int slot) {
+  public FeedReader(FeedClient client, long firstSequence, long previousDigest, int replicaIndex) {
     this.client = client;
     this.previousDigest = previousDigest;
-    this.slot = slot;
+    this.replicaIndex = replicaIndex;
     nextSequence = firstSequence;
   }
 
@@ -123,7 +123,7 @@ public final class FeedReader implements Closeable {
         && lastKnownSequence >= nextSequence - 1
         && lastKnownSequence < nextSequence + MAX_LIVE_BACKLOG) {
       client.closeStream();
-      receivers = new LiveReceivers(client, slot, nextSequence, maxWaitMs);
+      receivers = new LiveReceivers(client, replicaIndex, nextSequence, maxWaitMs);
     }
   }
 
@@ -300,7 +300,7 @@ public final class FeedReader implements Closeable {
       Answer answer =
           client.isStreaming() && !hasUnpassedRecords
               ? client.readAnswer()
-              : client.fetchEntries(client.getAddress(slot), sequence, maxWaitMs);
+              : client.fetchEntries(client.getAddress(replicaIndex), sequence, maxWaitMs);
       lastKnownSequence = Math.max(lastKnownSequence, answer.lastSequence());
       if (answer.status() == FetchStatus.BEHIND) {
         causes.add(describeCause("receives no confirmed decisions"));
@@ -316,10 +316,10 @@ public final class FeedReader implements Closeable {
   }
 
   private String describeCause(String cause) {
-    return NodeId.of(Role.SEQUENCER, slot) + ": " + cause;
+    return NodeId.of(Role.SEQUENCER, replicaIndex) + ": " + cause;
   }
 
   private void selectNextSequencer() {
-    slot = (slot + 1) % NodeId.GROUP_SIZE;
+    replicaIndex = (replicaIndex + 1) % NodeId.GROUP_SIZE;
   }
 }

@@ -72,12 +72,12 @@ record FeedSite(
   private static List<InetSocketAddress> decodeAddresses(
       FetchResponseDecoder answer, int fieldOffset, IntUnaryOperator ports) {
     List<InetSocketAddress> addresses = new ArrayList<>(NodeId.GROUP_SIZE);
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
       addresses.add(
           Addresses.decode(
               answer.buffer(),
-              answer.offset() + fieldOffset + slot * Addresses.LENGTH,
-              ports.applyAsInt(slot)));
+              answer.offset() + fieldOffset + replicaIndex * Addresses.LENGTH,
+              ports.applyAsInt(replicaIndex)));
     }
     return addresses;
   }

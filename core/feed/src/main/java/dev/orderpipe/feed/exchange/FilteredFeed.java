@@ -21,9 +21,9 @@ public final class FilteredFeed implements AutoCloseable {
   private final FeedReader reader;
 
   /** Takes over {@code client}. {@code filter} gives the encoded filter of each request. */
-  public FilteredFeed(FeedClient client, int slot, Supplier<byte[]> filter) {
+  public FilteredFeed(FeedClient client, int replicaIndex, Supplier<byte[]> filter) {
     this.client = client;
-    reader = new FeedReader(client, 1, slot);
+    reader = new FeedReader(client, 1, replicaIndex);
     client.setFilter(
         request -> {
           int offset = request.claim(Long.BYTES);

@@ -22,15 +22,15 @@ final class LiveReceivers {
 
   /**
    * Starts the threads, each with its own copy of {@code client}. All are redundant but that of
-   * {@code primarySlot}, whose sequencer has admitted {@code client}.
+   * {@code primaryReplicaIndex}, whose sequencer has admitted {@code client}.
    */
-  LiveReceivers(FeedClient client, int primarySlot, long firstSequence, int maxWaitMs) {
+  LiveReceivers(FeedClient client, int primaryReplicaIndex, long firstSequence, int maxWaitMs) {
     this.maxWaitMs = maxWaitMs;
     queue = new FirstCopyQueue(firstSequence);
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
       FeedClient copy = client.createCopy();
-      copy.setRedundant(slot != primarySlot);
-      startThread(copy, slot);
+      copy.setRedundant(replicaIndex != primaryReplicaIndex);
+      startThread(copy, replicaIndex);
     }
   }
 
@@ -43,18 +43,18 @@ final class LiveReceivers {
     threads.forEach(Thread::interrupt);
   }
 
-  private void startThread(FeedClient client, int slot) {
+  private void startThread(FeedClient client, int replicaIndex) {
     threads.add(
         Thread.ofPlatform()
-            .name("feed-receiver-" + (slot + 1))
+            .name("feed-receiver-" + (replicaIndex + 1))
             .daemon()
-            .start(() -> receiveAnswers(client, slot)));
+            .start(() -> receiveAnswers(client, replicaIndex)));
   }
 
-  private void receiveAnswers(FeedClient client, int slot) {
+  private void receiveAnswers(FeedClient client, int replicaIndex) {
     try (Closeable _ = client::closeStream) {
       while (!queue.isClosed()) {
-        if (!tryReceiveAnswer(client, slot)) {
+        if (!tryReceiveAnswer(client, replicaIndex)) {
           Thread.sleep(RETRY_DELAY);
         }
       }
@@ -66,12 +66,13 @@ final class LiveReceivers {
   }
 
   /** Drops the cause of a failure: if all sequencers fail, {@link FeedReader} asks them again. */
-  private boolean tryReceiveAnswer(FeedClient client, int slot) {
+  private boolean tryReceiveAnswer(FeedClient client, int replicaIndex) {
     try {
       Answer answer =
           client.isStreaming()
               ? client.readAnswer()
-              : client.fetchEntries(client.getAddress(slot), queue.getNextSequence(), maxWaitMs);
+              : client.fetchEntries(
+                  client.getAddress(replicaIndex), queue.getNextSequence(), maxWaitMs);
       queue.addAnswer(answer);
       return answer.status() != FetchStatus.ABSENT;
     } catch (IOException _) {

@@ -42,7 +42,7 @@ public final class BlockCursor {
       if (blockOffset == blocksEnd) {
         return null;
       }
-      openBlock(RecordBlocks.decodeHeader(blocks, blockOffset));
+      openBlock(AuditBlocks.decodeHeader(blocks, blockOffset));
     }
     entryOffset += entry.wrap(entries, entryOffset).getLength();
     return entry;
@@ -57,7 +57,7 @@ public final class BlockCursor {
     if (entryOffset < entriesEnd || blockOffset == blocksEnd) {
       return null;
     }
-    RecordBlockHeaderDecoder header = RecordBlocks.decodeHeader(blocks, blockOffset);
+    RecordBlockHeaderDecoder header = AuditBlocks.decodeHeader(blocks, blockOffset);
     if (header.compressed() == 0
         || header.firstSequence() < firstSequence
         || header.lastSequence() > lastSequence) {

@@ -7,7 +7,7 @@ import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Flags;
 import java.util.zip.CRC32C;
 
-/** Encodes {@link RecordBlocks}. An uncompressed one takes no allocation. Not thread-safe. */
+/** Encodes {@link AuditBlocks}. An uncompressed one takes no allocation. Not thread-safe. */
 public final class BlockEncoder {
   /** The figures are for standard traffic of 34 bytes per request; see journal/audit-writer.md. */
   public enum Compression {
@@ -23,7 +23,7 @@ public final class BlockEncoder {
     }
   }
 
-  private static final int HEADER_BYTES = RecordBlocks.HEADER_BYTES;
+  private static final int HEADER_BYTES = AuditBlocks.HEADER_BYTES;
 
   private final RecordBlockHeaderEncoder header = new RecordBlockHeaderEncoder();
   private final Buffer headerBuffer = new Buffer(0);
@@ -97,10 +97,10 @@ public final class BlockEncoder {
   private void finishHeader(boolean isCompressed, int bodyBytes) {
     byte[] bytes = headerBuffer.byteArray();
     header
-        .formatVersion(RecordBlocks.FORMAT_VERSION)
+        .formatVersion(AuditBlocks.FORMAT_VERSION)
         .compressed(Flags.encode(isCompressed))
         .bodyBytes(bodyBytes)
-        .bodyChecksum(RecordBlocks.computeChecksum(checksum, bytes, header.limit(), bodyBytes));
-    header.headerChecksum(RecordBlocks.computeHeaderChecksum(checksum, bytes, header.offset()));
+        .bodyChecksum(AuditBlocks.computeChecksum(checksum, bytes, header.limit(), bodyBytes));
+    header.headerChecksum(AuditBlocks.computeHeaderChecksum(checksum, bytes, header.offset()));
   }
 }

@@ -1,8 +1,8 @@
 package dev.orderpipe.feed.exchange;
 
+import dev.orderpipe.feed.format.AuditBlocks;
 import dev.orderpipe.feed.format.BlockEncoder;
 import dev.orderpipe.feed.format.DecidedEntry;
-import dev.orderpipe.feed.format.RecordBlocks;
 import dev.orderpipe.feed.message.DecidedEntryHeaderEncoder;
 import dev.orderpipe.feed.message.FetchRequestDecoder;
 import dev.orderpipe.feed.message.FetchResponseEncoder;
@@ -151,10 +151,10 @@ final class FakeSequencer implements Network.BulkHandler {
     BatchWriter batch = createBatch(sequence);
     int entryIndex = (int) (sequence / ENTRY_RECORD_COUNT) + 1;
     int entryBytes = DecidedEntry.HEADER_BYTES + batch.getLength() + ENTRY_RECORD_COUNT;
-    Buffer block = new Buffer(RecordBlocks.HEADER_BYTES + entryBytes);
+    Buffer block = new Buffer(AuditBlocks.HEADER_BYTES + entryBytes);
     var header =
         new DecidedEntryHeaderEncoder()
-            .wrap(block, RecordBlocks.HEADER_BYTES)
+            .wrap(block, AuditBlocks.HEADER_BYTES)
             .index(entryIndex)
             .digest(computeDigest(entryIndex))
             .recordCount(ENTRY_RECORD_COUNT)

@@ -257,7 +257,7 @@ class LiveReceiversTest {
     return oldest;
   }
 
-  private InetSocketAddress startListener(int slot) throws IOException {
+  private InetSocketAddress startListener(int replicaIndex) throws IOException {
     InetSocketAddress address;
     try (var placeholder = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       address = (InetSocketAddress) placeholder.getLocalSocketAddress();
@@ -266,7 +266,8 @@ class LiveReceiversTest {
         environment
             .getNetwork()
             .listen(
-                address, (request, response) -> sequencers.get(slot).handle(request, response)));
+                address,
+                (request, response) -> sequencers.get(replicaIndex).handle(request, response)));
     return address;
   }
 

@@ -37,7 +37,9 @@ public record ChildSite(long siteId, List<InetAddress> hosts, int basePort) {
     return new Site(
         siteId,
         NodeId.ALL.stream()
-            .map(node -> new InetSocketAddress(hosts.get(node.slot()), basePort + node.index()))
+            .map(
+                node ->
+                    new InetSocketAddress(hosts.get(node.replicaIndex()), basePort + node.index()))
             .toList());
   }
 

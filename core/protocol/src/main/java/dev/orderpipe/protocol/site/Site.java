@@ -34,8 +34,8 @@ public record Site(long id, List<InetSocketAddress> nodeAddresses) {
     return !nodeAddresses.isEmpty();
   }
 
-  public InetSocketAddress getSequencerAddress(int slot) {
-    return nodeAddresses.get(NodeId.of(Role.SEQUENCER, slot).index());
+  public InetSocketAddress getSequencerAddress(int replicaIndex) {
+    return nodeAddresses.get(NodeId.of(Role.SEQUENCER, replicaIndex).index());
   }
 
   public void writeTo(ByteBuffer output) {

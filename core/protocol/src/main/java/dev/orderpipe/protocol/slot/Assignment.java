@@ -1,10 +1,10 @@
-package dev.orderpipe.protocol.slot;
+package dev.orderpipe.protocol.replicaIndex;
 
 import dev.orderpipe.protocol.NodeId;
 import java.net.InetSocketAddress;
 
 /**
- * The occupant of a slot that has been replaced.
+ * The instance of a slot that has been replaced.
  *
  * @param generation the version of the {@link SlotTable} that first held this assignment
  */

@@ -1,4 +1,4 @@
-package dev.orderpipe.protocol.slot;
+package dev.orderpipe.protocol.replicaIndex;
 
 import dev.orderpipe.protocol.site.Site;
 import dev.orderpipe.protocol.site.SiteMap;
@@ -37,7 +37,7 @@ public sealed interface SiteMessage extends SlotMessage
    */
   record Status(
       long siteId,
-      int slot,
+      int replicaIndex,
       boolean leader,
       boolean available,
       int maxVersion,

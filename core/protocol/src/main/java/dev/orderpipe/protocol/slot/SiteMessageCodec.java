@@ -1,14 +1,14 @@
-package dev.orderpipe.protocol.slot;
+package dev.orderpipe.protocol.replicaIndex;
 
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.replicaIndex.SiteMessage.Action;
+import dev.orderpipe.protocol.replicaIndex.SiteMessage.Command;
+import dev.orderpipe.protocol.replicaIndex.SiteMessage.MapRequest;
+import dev.orderpipe.protocol.replicaIndex.SiteMessage.MapUpdate;
+import dev.orderpipe.protocol.replicaIndex.SiteMessage.Status;
 import dev.orderpipe.protocol.site.Site;
 import dev.orderpipe.protocol.site.SiteMap;
-import dev.orderpipe.protocol.slot.SiteMessage.Action;
-import dev.orderpipe.protocol.slot.SiteMessage.Command;
-import dev.orderpipe.protocol.slot.SiteMessage.MapRequest;
-import dev.orderpipe.protocol.slot.SiteMessage.MapUpdate;
-import dev.orderpipe.protocol.slot.SiteMessage.Status;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -39,7 +39,7 @@ final class SiteMessageCodec {
         output.putLong(standbySequence);
       }
       case Status status -> {
-        output.put(STATUS).putLong(status.siteId()).put((byte) status.slot());
+        output.put(STATUS).putLong(status.siteId()).put((byte) status.replicaIndex());
         output.put(Flags.encode(status.leader())).put(Flags.encode(status.available()));
         output.put((byte) status.maxVersion()).putLong(status.lastSequence());
         output.putLong(status.lastTimestampMicros()).putLong(status.clockMicros());

@@ -1,4 +1,4 @@
-package dev.orderpipe.protocol.slot;
+package dev.orderpipe.protocol.replicaIndex;
 
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.auth.PeerKeys;

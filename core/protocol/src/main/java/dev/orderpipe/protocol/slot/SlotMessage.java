@@ -1,4 +1,4 @@
-package dev.orderpipe.protocol.slot;
+package dev.orderpipe.protocol.replicaIndex;
 
 import dev.orderpipe.protocol.NodeId;
 import java.net.InetAddress;
@@ -51,5 +51,5 @@ public sealed interface SlotMessage
   record ReplaceRequest(long nonce, long token, NodeId node, InetAddress host)
       implements SlotMessage {}
 
-  record ReplaceResponse(long nonce, long token, ReplaceVerdict verdict) implements SlotMessage {}
+  record ReplaceResponse(long nonce, long token, ReplaceResult result) implements SlotMessage {}
 }

@@ -1,13 +1,13 @@
-package dev.orderpipe.protocol.slot;
+package dev.orderpipe.protocol.replicaIndex;
 
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.slot.SlotMessage.HostRequest;
-import dev.orderpipe.protocol.slot.SlotMessage.HostResponse;
-import dev.orderpipe.protocol.slot.SlotMessage.ReplaceRequest;
-import dev.orderpipe.protocol.slot.SlotMessage.ReplaceResponse;
-import dev.orderpipe.protocol.slot.SlotMessage.TableRequest;
-import dev.orderpipe.protocol.slot.SlotMessage.TableUpdate;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.HostRequest;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.HostResponse;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.ReplaceRequest;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.ReplaceResponse;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.TableRequest;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.TableUpdate;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.BufferUnderflowException;
@@ -23,7 +23,7 @@ final class SlotMessageCodec {
   private static final byte HOST_RESPONSE = 4;
   private static final byte REPLACE_REQUEST = 5;
   private static final byte REPLACE_RESPONSE = 6;
-  private static final List<ReplaceVerdict> VERDICTS = List.of(ReplaceVerdict.values());
+  private static final List<ReplaceResult> RESULTS = List.of(ReplaceResult.values());
 
   private SlotMessageCodec() {}
 
@@ -48,12 +48,12 @@ final class SlotMessageCodec {
         SlotFields.writeNode(node, output.put(REPLACE_REQUEST).putLong(nonce).putLong(token));
         SlotFields.writeAddress(new InetSocketAddress(host, 0), output);
       }
-      case ReplaceResponse(long nonce, long token, ReplaceVerdict verdict) ->
+      case ReplaceResponse(long nonce, long token, ReplaceResult result) ->
           output
               .put(REPLACE_RESPONSE)
               .putLong(nonce)
               .putLong(token)
-              .put((byte) VERDICTS.indexOf(verdict));
+              .put((byte) RESULTS.indexOf(result));
     }
   }
 
@@ -84,7 +84,7 @@ final class SlotMessageCodec {
               SlotFields.readNode(input),
               SlotFields.readAddress(input).getAddress());
       case REPLACE_RESPONSE ->
-          new ReplaceResponse(input.getLong(), input.getLong(), VERDICTS.get(input.get()));
+          new ReplaceResponse(input.getLong(), input.getLong(), RESULTS.get(input.get()));
       default ->
           type >= KeyMessageCodec.FIRST_TYPE
               ? KeyMessageCodec.readFields(type, input)

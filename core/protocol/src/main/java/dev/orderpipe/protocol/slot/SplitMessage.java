@@ -1,4 +1,4 @@
-package dev.orderpipe.protocol.slot;
+package dev.orderpipe.protocol.replicaIndex;
 
 import dev.orderpipe.protocol.partition.Split;
 import dev.orderpipe.protocol.partition.SplitPlan;
@@ -66,8 +66,9 @@ public sealed interface SplitMessage extends SiteMessage {
       long appliedIndex)
       implements SplitMessage {}
 
-  /** {@code parentSite} has the current addresses, and its leader is in {@code slot}. */
-  record ParentStatus(Site parentSite, int slot, long lastSequence) implements SplitMessage {}
+  /** {@code parentSite} has the current addresses, and its leader is at {@code replicaIndex}. */
+  record ParentStatus(Site parentSite, int replicaIndex, long lastSequence)
+      implements SplitMessage {}
 
   /** What a {@link SplitCommand} requests. The position of a constant is its code. */
   enum SplitAction {

@@ -27,10 +27,10 @@ public final class UnavailableGaps {
   }
 
   /** Stores those of {@code gaps} for which {@code isUnavailable}, and forgets all former gaps. */
-  public void updateGaps(List<RecordStore.Gap> gaps, Predicate<RecordStore.Gap> isUnavailable)
+  public void updateGaps(List<AuditStore.Gap> gaps, Predicate<AuditStore.Gap> isUnavailable)
       throws IOException {
     if (!isLoaded) {
-      disk.listFiles(RecordFile.PREFIX).stream()
+      disk.listFiles(AuditFile.PREFIX).stream()
           .filter(name -> name.endsWith(SUFFIX))
           .forEach(names::add);
       isLoaded = true;
@@ -42,7 +42,7 @@ public final class UnavailableGaps {
         disk.delete(name);
       }
     }
-    for (RecordStore.Gap gap : gaps) {
+    for (AuditStore.Gap gap : gaps) {
       if (isUnavailable.test(gap) && names.add(formatName(gap))) {
         LOG.warn(
             "No sequencer's audit record has sequence numbers {} to {}",
@@ -54,15 +54,15 @@ public final class UnavailableGaps {
     }
   }
 
-  public boolean containsGaps(List<RecordStore.Gap> gaps) {
+  public boolean containsGaps(List<AuditStore.Gap> gaps) {
     return gaps.stream().map(UnavailableGaps::formatName).allMatch(names::contains);
   }
 
-  private static String formatName(RecordStore.Gap gap) {
+  private static String formatName(AuditStore.Gap gap) {
     return String.format(
         Locale.ROOT,
         "%s%015d-%015d%s",
-        RecordFile.PREFIX,
+        AuditFile.PREFIX,
         gap.firstSequence(),
         gap.lastSequence(),
         SUFFIX);

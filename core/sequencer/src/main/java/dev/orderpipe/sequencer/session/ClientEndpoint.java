@@ -133,12 +133,13 @@ public final class ClientEndpoint {
     }
   }
 
-  /** Handles a message about file reads from the order replica in {@code slot}. */
-  public void onPrefetchMessage(int slot, MessageType type, Buffer buffer, int offset, int length) {
+  /** Handles a message about file reads from the order replica at {@code replicaIndex}. */
+  public void onPrefetchMessage(
+      int replicaIndex, MessageType type, Buffer buffer, int offset, int length) {
     if (intake != null) {
       intake
           .getPrefetchGates()
-          .onMessage(slot, type, buffer, offset, length, clock.getMonotonicNs());
+          .onMessage(replicaIndex, type, buffer, offset, length, clock.getMonotonicNs());
     }
   }
 
@@ -217,10 +218,11 @@ public final class ClientEndpoint {
   }
 
   private void forwardToLeader(MessageType type, Buffer buffer, int offset, int length) {
-    int leaderSlot = log.getLeaderSlot();
-    if (leaderSlot != ReplicatedLog.NO_LEADER && leaderSlot != self.slot()) {
+    int leaderReplicaIndex = log.getLeaderReplicaIndex();
+    if (leaderReplicaIndex != ReplicatedLog.NO_LEADER
+        && leaderReplicaIndex != self.replicaIndex()) {
       relay.sendToMember(
-          NodeId.of(Role.SEQUENCER, leaderSlot), route, type, buffer, offset, length);
+          NodeId.of(Role.SEQUENCER, leaderReplicaIndex), route, type, buffer, offset, length);
       forwardedCount.incrementAndGet();
     }
   }

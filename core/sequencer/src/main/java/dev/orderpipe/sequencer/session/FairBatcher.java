@@ -6,8 +6,9 @@ import java.util.ArrayDeque;
 import java.util.function.IntConsumer;
 
 /**
- * Fills batches round-robin from the queues with released requests. Each turn has the same number
- * of bytes, and continues across the end of a batch, so backlogged sessions get equal shares.
+ * Fills batches round-robin from the queues with released requests. Each quantum has the same
+ * number of bytes, and continues across the end of a batch, so backlogged sessions get equal
+ * shares.
  */
 final class FairBatcher {
   /** Large enough to amortize the cost of a run at every stage. */
@@ -19,7 +20,7 @@ final class FairBatcher {
   private final ArrayDeque<RequestQueue> queues = new ArrayDeque<>();
   private final int maxPayloadBytes;
   private final IntConsumer runListener;
-  private int turnBytes = QUANTUM_BYTES;
+  private int quantumBytes = QUANTUM_BYTES;
 
   /** {@code runListener} receives the session ID of each run. */
   FairBatcher(int maxPayloadBytes, IntConsumer runListener) {
@@ -50,15 +51,15 @@ final class FairBatcher {
     while (hasRequests()) {
       RequestQueue queue = queues.getFirst();
       int runBytes =
-          queue.moveRun(batch, queues.size() == 1 ? freeBytes : Math.min(freeBytes, turnBytes));
+          queue.moveRun(batch, queues.size() == 1 ? freeBytes : Math.min(freeBytes, quantumBytes));
       if (runBytes == 0) {
         return;
       }
       freeBytes -= runBytes;
-      turnBytes -= runBytes;
+      quantumBytes -= runBytes;
       runListener.accept(queue.getSessionId());
-      if (!queue.hasReleasedRequests() || turnBytes < MAX_SINGLE_RECORD_RUN_BYTES) {
-        endTurn();
+      if (!queue.hasReleasedRequests() || quantumBytes < MAX_SINGLE_RECORD_RUN_BYTES) {
+        endQuantum();
       }
       if (queue.endsBatches()) {
         return;
@@ -66,11 +67,11 @@ final class FairBatcher {
     }
   }
 
-  private void endTurn() {
+  private void endQuantum() {
     RequestQueue queue = queues.removeFirst();
     if (queue.hasReleasedRequests()) {
       queues.addLast(queue);
     }
-    turnBytes = QUANTUM_BYTES;
+    quantumBytes = QUANTUM_BYTES;
   }
 }

@@ -78,23 +78,26 @@ final class PrefetchGate {
     return nowNs >= expiryNs;
   }
 
-  void recordDone(int slot, PrefetchDoneDecoder done, long nowNs) {
+  void recordDone(int replicaIndex, PrefetchDoneDecoder done, long nowNs) {
     long endNumber = done.endRequestNumber();
     if (done.sessionNumber() != session.getNumber()
         || endNumber > sentNumber
-        || endNumber <= confirmedNumbers[slot]) {
+        || endNumber <= confirmedNumbers[replicaIndex]) {
       return;
     }
-    long requestCount = Math.min(endNumber - confirmedNumbers[slot], MAX_WINDOW);
+    long requestCount = Math.min(endNumber - confirmedNumbers[replicaIndex], MAX_WINDOW);
     int costNs = Math.clamp(done.costPerRequestNs(), 1, MAX_COST_PER_REQUEST_NS);
-    confirmedNumbers[slot] = endNumber;
-    windows[slot] =
+    confirmedNumbers[replicaIndex] = endNumber;
+    windows[replicaIndex] =
         Math.clamp(
-            MAX_WINDOW_COST_NS / costNs, MIN_WINDOW, Math.min(2 * windows[slot], MAX_WINDOW));
+            MAX_WINDOW_COST_NS / costNs,
+            MIN_WINDOW,
+            Math.min(2 * windows[replicaIndex], MAX_WINDOW));
     if (isPaced) {
       int pacedCostNs = hasBacklog() ? Math.min(costNs, MAX_BACKLOG_COST_PER_REQUEST_NS) : costNs;
-      nextSendTimesNs[slot] =
-          Math.max(nextSendTimesNs[slot], nowNs - MAX_BURST_NS) + requestCount * pacedCostNs;
+      nextSendTimesNs[replicaIndex] =
+          Math.max(nextSendTimesNs[replicaIndex], nowNs - MAX_BURST_NS)
+              + requestCount * pacedCostNs;
     }
   }
 
@@ -153,8 +156,8 @@ final class PrefetchGate {
       length += BatchLayout.getRecordLength(records, start + length);
       count++;
     }
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      Outbox outbox = transport.getOutbox(NodeId.of(Role.ORDER, slot));
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      Outbox outbox = transport.getOutbox(NodeId.of(Role.ORDER, replicaIndex));
       header
           .wrap(
               outbox.getBuffer(),

@@ -35,14 +35,15 @@ public final class PrefetchGates {
     this.transport = transport;
   }
 
-  /** Handles a message of the order replica in {@code slot}. */
-  void onMessage(int slot, MessageType type, Buffer buffer, int offset, int length, long nowNs) {
+  /** Handles a message of the order replica at {@code replicaIndex}. */
+  void onMessage(
+      int replicaIndex, MessageType type, Buffer buffer, int offset, int length, long nowNs) {
     if (type == MessageType.READ_OVERRUN && length >= ReadOverrunDecoder.BLOCK_LENGTH) {
       holdSession(overrun.wrap(buffer, offset, length, VERSION).sessionId(), nowNs);
     } else if (type == MessageType.PREFETCH_DONE && length >= PrefetchDoneDecoder.BLOCK_LENGTH) {
       PrefetchGate gate = findGate(done.wrap(buffer, offset, length, VERSION).sessionId());
       if (gate != null) {
-        gate.recordDone(slot, done, nowNs);
+        gate.recordDone(replicaIndex, done, nowNs);
       }
     }
   }

@@ -43,7 +43,7 @@ final class RequestQueue {
   /** Adds the records of the range, numbered from {@code firstNumber}, that the queue lacks. */
   IntakeResult offerRequests(
       long firstNumber, long oldestUnanswered, Buffer buffer, int offset, int length) {
-    // The only pass over a request, unless a batch or a turn ends within the queue.
+    // The only pass over a request, unless a batch or a quantum ends within the queue.
     int end = offset + length;
     int position = offset;
     int newOffset = offset;

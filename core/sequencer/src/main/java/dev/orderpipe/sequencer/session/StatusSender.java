@@ -112,7 +112,7 @@ final class StatusSender {
         .siteMapVersion(committed.getSites().getMap().version())
         .mapVersion(committed.getSplits().getMapVersion())
         .commitDelayMicros(commitDelay.getDelayMicros())
-        .leaderSlot((byte) log.getLeaderSlot())
+        .leaderReplicaIndex((byte) log.getLeaderReplicaIndex())
         .fromLeader(Flags.encode(log.isLeader()))
         .available(Flags.encode(available))
         .lowDisk(Flags.encode(lowDisk))

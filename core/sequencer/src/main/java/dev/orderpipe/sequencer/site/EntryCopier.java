@@ -66,8 +66,8 @@ public final class EntryCopier implements AutoCloseable {
   }
 
   /** See {@link EntryFetcher#requestEntries}. */
-  void requestEntries(Site source, int leaderSlot, long lastSequence, long nowNs) {
-    fetcher.requestEntries(source, leaderSlot, lastSequence, nowNs);
+  void requestEntries(Site source, int leaderReplicaIndex, long lastSequence, long nowNs) {
+    fetcher.requestEntries(source, leaderReplicaIndex, lastSequence, nowNs);
   }
 
   /** Returns the next entry if it has arrived, and may be appended now. */

@@ -76,13 +76,13 @@ final class EntryFetcher implements AutoCloseable {
   /**
    * Repeats the failed fetches, and requests what {@code source} has through {@code lastSequence}.
    */
-  void requestEntries(Site source, int leaderSlot, long lastSequence, long nowNs) {
+  void requestEntries(Site source, int leaderReplicaIndex, long lastSequence, long nowNs) {
     if (nowNs >= nextRetryNs) {
-      retryRanges(source, leaderSlot, nowNs);
+      retryRanges(source, leaderReplicaIndex, nowNs);
     }
     while (requestedSequence < lastSequence && ranges.size() < MAX_RANGES) {
-      int slot = selectSlot(leaderSlot, nowNs);
-      if (slot == NO_SLOT || nextRetryNs != NO_RETRY) {
+      int replicaIndex = selectReplicaIndex(leaderReplicaIndex, nowNs);
+      if (replicaIndex == NO_SLOT || nextRetryNs != NO_RETRY) {
         return;
       }
       Range range = freeRanges.isEmpty() ? new Range() : freeRanges.removeLast();
@@ -91,7 +91,7 @@ final class EntryFetcher implements AutoCloseable {
           Math.min(lastSequence, requestedSequence + RANGE_BYTES / recordBytes));
       requestedSequence = range.lastSequence;
       ranges.add(range);
-      startFetch(range, source, slot);
+      startFetch(range, source, replicaIndex);
     }
   }
 
@@ -118,7 +118,7 @@ final class EntryFetcher implements AutoCloseable {
    * Returns whether all three sequencers have answered that they no longer retain the next entry.
    */
   boolean hasGap() {
-    return !ranges.isEmpty() && ranges.getFirst().absentSlots == ALL_SLOTS;
+    return !ranges.isEmpty() && ranges.getFirst().absentReplicas == ALL_SLOTS;
   }
 
   long getNextDeadlineNs() {
@@ -130,33 +130,35 @@ final class EntryFetcher implements AutoCloseable {
     fetches.forEach(fetch -> fetch.worker.close());
   }
 
-  private void retryRanges(Site source, int leaderSlot, long nowNs) {
+  private void retryRanges(Site source, int leaderReplicaIndex, long nowNs) {
     nextRetryNs = NO_RETRY;
     if (Arrays.stream(avoidedUntilNs).allMatch(untilNs -> untilNs > nowNs)) {
       Arrays.fill(avoidedUntilNs, 0);
     }
     for (Range range : ranges) {
       if (!range.isRunning && !range.isComplete()) {
-        int slot = selectSlot(leaderSlot, nowNs);
-        if (slot == NO_SLOT) {
+        int replicaIndex = selectReplicaIndex(leaderReplicaIndex, nowNs);
+        if (replicaIndex == NO_SLOT) {
           nextRetryNs = nowNs + UNDECIDED_RETRY_DELAY_NS;
           return;
         }
-        startFetch(range, source, slot);
+        startFetch(range, source, replicaIndex);
       }
     }
   }
 
   /** Prefers the followers, because every request waits for the leader's machine. */
-  private int selectSlot(int leaderSlot, long nowNs) {
+  private int selectReplicaIndex(int leaderReplicaIndex, long nowNs) {
     int selected = NO_SLOT;
     int usableCount = 0;
     for (int offset = 1; offset <= NodeId.GROUP_SIZE && usableCount < 2; offset++) {
-      int slot = (leaderSlot + offset) % NodeId.GROUP_SIZE;
-      if (nowNs >= avoidedUntilNs[slot]) {
+      int replicaIndex = (leaderReplicaIndex + offset) % NodeId.GROUP_SIZE;
+      if (nowNs >= avoidedUntilNs[replicaIndex]) {
         usableCount++;
         selected =
-            selected == NO_SLOT || fetchCounts[slot] < fetchCounts[selected] ? slot : selected;
+            selected == NO_SLOT || fetchCounts[replicaIndex] < fetchCounts[selected]
+                ? replicaIndex
+                : selected;
       }
     }
     boolean isFull = fetches.size() - idleFetches.size() == MAX_FETCHES;
@@ -165,7 +167,7 @@ final class EntryFetcher implements AutoCloseable {
         : selected;
   }
 
-  private void startFetch(Range range, Site source, int slot) {
+  private void startFetch(Range range, Site source, int replicaIndex) {
     if (idleFetches.isEmpty()) {
       fetches.add(new Fetch(range));
       idleFetches.add(fetches.getLast());
@@ -173,18 +175,18 @@ final class EntryFetcher implements AutoCloseable {
     Fetch fetch = idleFetches.removeLast();
     fetch.range = range;
     fetch.source = source;
-    fetch.slot = slot;
-    fetchCounts[slot]++;
+    fetch.replicaIndex = replicaIndex;
+    fetchCounts[replicaIndex]++;
     range.isRunning = true;
     fetch.worker.submit(fetch);
   }
 
-  private void onFetchFailed(int slot, boolean isUndecided) {
+  private void onFetchFailed(int replicaIndex, boolean isUndecided) {
     long nowNs = environment.getClock().getMonotonicNs();
     long delayNs = UNDECIDED_RETRY_DELAY_NS;
     if (!isUndecided) {
       failureCount.incrementAndGet();
-      avoidedUntilNs[slot] = nowNs + AVOIDANCE_NS;
+      avoidedUntilNs[replicaIndex] = nowNs + AVOIDANCE_NS;
       delayNs =
           Arrays.stream(avoidedUntilNs).anyMatch(untilNs -> untilNs <= nowNs)
               ? 0
@@ -201,7 +203,7 @@ final class EntryFetcher implements AutoCloseable {
     long nextSequence;
     long lastSequence;
     int readOffset;
-    int absentSlots;
+    int absentReplicas;
     boolean isRunning;
 
     void reset(long newFirstSequence, long newLastSequence) {
@@ -210,7 +212,7 @@ final class EntryFetcher implements AutoCloseable {
       lastSequence = newLastSequence;
       entries.clear();
       readOffset = 0;
-      absentSlots = 0;
+      absentReplicas = 0;
     }
 
     boolean isComplete() {
@@ -236,7 +238,7 @@ final class EntryFetcher implements AutoCloseable {
     Range range;
     Site source = Site.NONE;
     FetchStatus status = FetchStatus.NOT_DECIDED;
-    int slot;
+    int replicaIndex;
 
     Fetch(Range range) {
       this.range = range;
@@ -249,7 +251,8 @@ final class EntryFetcher implements AutoCloseable {
       do {
         startSequence = range.nextSequence;
         FeedClient.Answer answer =
-            client.fetchRange(source.getSequencerAddress(slot), startSequence, range.lastSequence);
+            client.fetchRange(
+                source.getSequencerAddress(replicaIndex), startSequence, range.lastSequence);
         status = answer.status();
         range.addEntries(answer.entries());
       } while (!range.isComplete() && range.nextSequence > startSequence);
@@ -258,22 +261,23 @@ final class EntryFetcher implements AutoCloseable {
     @Override
     public void complete(@Nullable IOException failure) {
       idleFetches.add(this);
-      fetchCounts[slot]--;
+      fetchCounts[replicaIndex]--;
       range.isRunning = false;
       range.buffer.wrap(range.entries.getArray());
       boolean isAbsent = failure == null && status == FetchStatus.ABSENT;
-      range.absentSlots = (range.absentSlots & ~(1 << slot)) | (isAbsent ? 1 << slot : 0);
+      range.absentReplicas =
+          (range.absentReplicas & ~(1 << replicaIndex)) | (isAbsent ? 1 << replicaIndex : 0);
       if (range.isComplete()) {
         recordBytes =
             Math.ceilDiv(range.entries.getLength(), range.nextSequence - range.firstSequence);
       } else {
         LOG.debug(
             "Slot {} has not supplied sequence number {}: {}",
-            slot,
+            replicaIndex,
             range.nextSequence,
             failure == null ? status : failure);
         onFetchFailed(
-            slot, /* isUndecided= */ failure == null && status == FetchStatus.NOT_DECIDED);
+            replicaIndex, /* isUndecided= */ failure == null && status == FetchStatus.NOT_DECIDED);
       }
     }
   }

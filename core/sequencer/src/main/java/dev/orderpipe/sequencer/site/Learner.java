@@ -6,13 +6,13 @@ import dev.orderpipe.control.state.SiteRecord.TimelineStarted;
 import dev.orderpipe.control.state.SiteState;
 import dev.orderpipe.feed.format.DecidedEntry;
 import dev.orderpipe.io.Environment;
+import dev.orderpipe.protocol.replicaIndex.SiteMessage.Action;
+import dev.orderpipe.protocol.replicaIndex.SiteMessage.Command;
+import dev.orderpipe.protocol.replicaIndex.SiteMessage.Status;
 import dev.orderpipe.protocol.site.Admission;
 import dev.orderpipe.protocol.site.SiteMap;
 import dev.orderpipe.protocol.site.SiteRole;
 import dev.orderpipe.protocol.site.Timeline;
-import dev.orderpipe.protocol.slot.SiteMessage.Action;
-import dev.orderpipe.protocol.slot.SiteMessage.Command;
-import dev.orderpipe.protocol.slot.SiteMessage.Status;
 import dev.orderpipe.sequencer.stream.LogAppender;
 import dev.orderpipe.sequencer.stream.Stamper;
 import java.util.concurrent.TimeUnit;
@@ -104,7 +104,8 @@ public final class Learner implements LogAppender {
     }
     Status source = agent.findLastStatus();
     if (source != null && isFollowing()) {
-      copier.requestEntries(agent.getOtherSite(), source.slot(), source.lastSequence(), nowNs);
+      copier.requestEntries(
+          agent.getOtherSite(), source.replicaIndex(), source.lastSequence(), nowNs);
     }
     return batchCount;
   }

@@ -7,17 +7,17 @@ import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Metrics;
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.replicaIndex.SiteMessage;
+import dev.orderpipe.protocol.replicaIndex.SiteMessage.Action;
+import dev.orderpipe.protocol.replicaIndex.SiteMessage.Command;
+import dev.orderpipe.protocol.replicaIndex.SiteMessage.MapRequest;
+import dev.orderpipe.protocol.replicaIndex.SiteMessage.MapUpdate;
+import dev.orderpipe.protocol.replicaIndex.SiteMessage.Status;
+import dev.orderpipe.protocol.replicaIndex.SlotDatagram;
+import dev.orderpipe.protocol.replicaIndex.SplitMessage;
 import dev.orderpipe.protocol.site.Site;
 import dev.orderpipe.protocol.site.SiteMap;
 import dev.orderpipe.protocol.site.SiteRole;
-import dev.orderpipe.protocol.slot.SiteMessage;
-import dev.orderpipe.protocol.slot.SiteMessage.Action;
-import dev.orderpipe.protocol.slot.SiteMessage.Command;
-import dev.orderpipe.protocol.slot.SiteMessage.MapRequest;
-import dev.orderpipe.protocol.slot.SiteMessage.MapUpdate;
-import dev.orderpipe.protocol.slot.SiteMessage.Status;
-import dev.orderpipe.protocol.slot.SlotDatagram;
-import dev.orderpipe.protocol.slot.SplitMessage;
 import dev.orderpipe.protocol.transport.SlotChannel;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -231,7 +231,7 @@ public final class SiteAgent implements SlotChannel.SiteListener {
   private Status createStatus(long nowNs) {
     return new Status(
         getSiteId(),
-        self.slot(),
+        self.replicaIndex(),
         log.isLeader(),
         monitor.isAvailable(),
         monitor.getCommonMaxVersion(),
@@ -247,8 +247,8 @@ public final class SiteAgent implements SlotChannel.SiteListener {
   }
 
   private void sendToSequencers(SiteMessage message, Site site) {
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      channel.sendMessage(message, SlotDatagram.NODES, site.getSequencerAddress(slot));
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      channel.sendMessage(message, SlotDatagram.NODES, site.getSequencerAddress(replicaIndex));
     }
   }
 

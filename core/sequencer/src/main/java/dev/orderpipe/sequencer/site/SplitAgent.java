@@ -15,16 +15,16 @@ import dev.orderpipe.protocol.partition.ChildSite;
 import dev.orderpipe.protocol.partition.HashRange;
 import dev.orderpipe.protocol.partition.Split;
 import dev.orderpipe.protocol.partition.SplitPlan;
+import dev.orderpipe.protocol.replicaIndex.SplitMessage;
+import dev.orderpipe.protocol.replicaIndex.SplitMessage.ChildStatus;
+import dev.orderpipe.protocol.replicaIndex.SplitMessage.ParentStatus;
+import dev.orderpipe.protocol.replicaIndex.SplitMessage.SplitAction;
+import dev.orderpipe.protocol.replicaIndex.SplitMessage.SplitCommand;
+import dev.orderpipe.protocol.replicaIndex.SplitMessage.SplitRequest;
+import dev.orderpipe.protocol.replicaIndex.SplitMessage.SplitStatus;
+import dev.orderpipe.protocol.replicaIndex.SplitMessage.SplitUpdate;
 import dev.orderpipe.protocol.site.Site;
 import dev.orderpipe.protocol.site.SiteMap;
-import dev.orderpipe.protocol.slot.SplitMessage;
-import dev.orderpipe.protocol.slot.SplitMessage.ChildStatus;
-import dev.orderpipe.protocol.slot.SplitMessage.ParentStatus;
-import dev.orderpipe.protocol.slot.SplitMessage.SplitAction;
-import dev.orderpipe.protocol.slot.SplitMessage.SplitCommand;
-import dev.orderpipe.protocol.slot.SplitMessage.SplitRequest;
-import dev.orderpipe.protocol.slot.SplitMessage.SplitStatus;
-import dev.orderpipe.protocol.slot.SplitMessage.SplitUpdate;
 import dev.orderpipe.protocol.transport.SlotChannel;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -158,11 +158,13 @@ public final class SplitAgent {
     if (status.siteId() == channel.getSiteId()) {
       readListener.accept(nowNs);
       // Followers answer too, because the child may not know the leader's address.
-      int leaderSlot =
-          log.getLeaderSlot() == ReplicatedLog.NO_LEADER ? self.slot() : log.getLeaderSlot();
+      int leaderReplicaIndex =
+          log.getLeaderReplicaIndex() == ReplicatedLog.NO_LEADER
+              ? self.replicaIndex()
+              : log.getLeaderReplicaIndex();
       channel.sendToPartition(
           status.child(),
-          new ParentStatus(getLocalSite(), leaderSlot, committed.getLastSequence()),
+          new ParentStatus(getLocalSite(), leaderReplicaIndex, committed.getLastSequence()),
           source);
     }
   }
@@ -211,7 +213,7 @@ public final class SplitAgent {
         queriedAttempt,
         splits.getAttemptState(queriedAttempt),
         followingSites,
-        config.refill().supervisorPort());
+        config.replacement().supervisorPort());
   }
 
   /**
@@ -235,10 +237,10 @@ public final class SplitAgent {
           status,
           parentStatus == null
               ? config.partitions().get(plan.parent()).getAddress(sequencer)
-              : parentStatus.parentSite().getSequencerAddress(sequencer.slot()));
+              : parentStatus.parentSite().getSequencerAddress(sequencer.replicaIndex()));
       if (toAllSites && otherSite.exists()) {
         channel.sendToPartition(
-            plan.parent(), status, otherSite.getSequencerAddress(sequencer.slot()));
+            plan.parent(), status, otherSite.getSequencerAddress(sequencer.replicaIndex()));
       }
     }
   }

@@ -52,7 +52,9 @@ public final class BatchController {
   /** By batch index. */
   private final long[] commitTimesNs;
 
-  /** By slot: the average age of the oldest committed batch that the reply replica lacks. */
+  /**
+   * By replica index: the average age of the oldest committed batch that the reply replica lacks.
+   */
   private final long[] delaysNs = new long[NodeId.GROUP_SIZE];
 
   private long commitIndex;
@@ -118,12 +120,12 @@ public final class BatchController {
     commitTimesNs[Math.floorMod(index, commitTimesNs.length)] = clock.getMonotonicNs();
   }
 
-  /** Takes a sample from a report of the reply replica in {@code slot}. */
-  public void recordProgress(int slot, long appliedIndex) {
+  /** Takes a sample from a report of the reply replica at {@code replicaIndex}. */
+  public void recordProgress(int replicaIndex, long appliedIndex) {
     long commitNs = commitTimesNs[Math.floorMod(appliedIndex + 1, commitTimesNs.length)];
     long ageNs = appliedIndex < commitIndex ? clock.getMonotonicNs() - commitNs : 0;
     long sampleNs = Math.min(ageNs, 2 * getMedianDelayNs() + MAX_SAMPLE_EXCESS_NS);
-    delaysNs[slot] += Math.floorDiv(sampleNs - delaysNs[slot], SMOOTHING_DIVISOR);
+    delaysNs[replicaIndex] += Math.floorDiv(sampleNs - delaysNs[replicaIndex], SMOOTHING_DIVISOR);
     updateInterval();
   }
 

@@ -82,9 +82,9 @@ public final class Emitter implements EntryHandler, Agent {
     link.setStableCheckpointIndex(index);
   }
 
-  /** Selects the retransmission budget of the order replica in {@code slot}. */
-  public void setEjected(int slot, boolean ejected) {
-    link.setEjected(slot, ejected);
+  /** Selects the retransmission budget of the order replica at {@code replicaIndex}. */
+  public void setEjected(int replicaIndex, boolean ejected) {
+    link.setEjected(replicaIndex, ejected);
   }
 
   @Override

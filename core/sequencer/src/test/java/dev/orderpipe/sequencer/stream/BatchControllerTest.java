@@ -148,8 +148,9 @@ class BatchControllerTest {
       simulation.runFor(Duration.ofMillis(30)); // The log's own delay must not count.
       controller.recordCommit(++commitIndex);
       simulation.runFor(delay);
-      for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-        controller.recordProgress(slot, slot < laggingCount ? commitIndex - 1 : commitIndex);
+      for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+        controller.recordProgress(
+            replicaIndex, replicaIndex < laggingCount ? commitIndex - 1 : commitIndex);
       }
     }
   }

@@ -89,10 +89,12 @@ public final class OrderStateMachine implements StateMachine {
     return new OrderStateMachine(environment, store, indexLoader.load(snapshot), stateWords);
   }
 
-  /** Returns this machine with the prefetcher of the replica in {@code slot}. */
-  public Stage createStage(Transport transport, int slot) {
+  /** Returns this machine with the prefetcher of the replica at {@code replicaIndex}. */
+  public Stage createStage(Transport transport, int replicaIndex) {
     return new Stage(
-        this, null, new RequestPrefetcher(state, rules, index, budgets, transport, slot, metrics));
+        this,
+        null,
+        new RequestPrefetcher(state, rules, index, budgets, transport, replicaIndex, metrics));
   }
 
   /** Makes all later batches consult {@code migrated}. */

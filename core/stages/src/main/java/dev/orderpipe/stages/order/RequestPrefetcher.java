@@ -68,7 +68,7 @@ final class RequestPrefetcher implements Prefetcher {
       RequestIndex index,
       ReadBudgets budgets,
       Transport transport,
-      int slot,
+      int replicaIndex,
       Metrics metrics) {
     prefetchedCount = metrics.register("order_prefetched_requests_total");
     this.state = state;
@@ -76,7 +76,7 @@ final class RequestPrefetcher implements Prefetcher {
     this.index = index;
     this.budgets = budgets;
     this.transport = transport;
-    replyReplica = NodeId.of(Role.REPLY, slot);
+    replyReplica = NodeId.of(Role.REPLY, replicaIndex);
     queue.beginBatch(0, 0);
   }
 
@@ -148,8 +148,8 @@ final class RequestPrefetcher implements Prefetcher {
   }
 
   private void reportOverrun(int sessionId) {
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      Outbox outbox = transport.getOutbox(NodeId.of(Role.SEQUENCER, slot));
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      Outbox outbox = transport.getOutbox(NodeId.of(Role.SEQUENCER, replicaIndex));
       overrun
           .wrap(
               outbox.getBuffer(),

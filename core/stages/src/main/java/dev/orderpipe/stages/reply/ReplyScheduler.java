@@ -45,13 +45,13 @@ final class ReplyScheduler implements Responder {
   private final ReplyProgressDecoder peerReport = new ReplyProgressDecoder();
   private final Transport transport;
   private final Clock clock;
-  private final SessionTable sessions;
+  private final ReplySessionTable sessions;
   private final RecentBatches batches;
   private final ReplySender sender;
   private final NodeId self;
   private final AtomicLong timeoutCount;
 
-  // By slot, which is also the number of the share that its replica delivers.
+  // By replica index, which is also the number of the share that its replica delivers.
   private final PeerProgress[] peers = new PeerProgress[NodeId.GROUP_SIZE];
   private final long[] sentSequences = new long[NodeId.GROUP_SIZE];
 
@@ -70,7 +70,10 @@ final class ReplyScheduler implements Responder {
   private long timeoutDeadlineNs = NEVER;
 
   ReplyScheduler(
-      Transport transport, Environment environment, SessionTable sessions, RecentBatches batches) {
+      Transport transport,
+      Environment environment,
+      ReplySessionTable sessions,
+      RecentBatches batches) {
     this.transport = transport;
     this.sessions = sessions;
     this.batches = batches;
@@ -108,7 +111,7 @@ final class ReplyScheduler implements Responder {
       if (ejected) {
         sendVotes(releasedSequence);
       } else {
-        sender.sendToLossySessions(self.slot(), sentSequences, releasedSequence);
+        sender.sendToLossySessions(self.replicaIndex(), sentSequences, releasedSequence);
       }
     } else {
       sendVotes(releasedSequence);
@@ -125,7 +128,7 @@ final class ReplyScheduler implements Responder {
         && length >= ReplyProgressDecoder.BLOCK_LENGTH) {
       peerReport.wrap(buffer, offset, length, ReplyProgressDecoder.SCHEMA_VERSION);
       if (peerReport.epoch() == epoch) {
-        peers[peer.slot()].applyReport(peerReport, clock.getMonotonicNs());
+        peers[peer.replicaIndex()].applyReport(peerReport, clock.getMonotonicNs());
       }
     }
   }
@@ -162,8 +165,8 @@ final class ReplyScheduler implements Responder {
             getPeer(0).confirmReplies(releasedSequence),
             getPeer(1).confirmReplies(releasedSequence));
     int shareCount = 0;
-    long startSequence = sentSequences[self.slot()];
-    if (sendConfirmedShare(self.slot(), confirmedSequence)) {
+    long startSequence = sentSequences[self.replicaIndex()];
+    if (sendConfirmedShare(self.replicaIndex(), confirmedSequence)) {
       deliveredStartSequence =
           startSequence == deliveredEndSequence ? deliveredStartSequence : startSequence;
       deliveredEndSequence = confirmedSequence;
@@ -171,7 +174,7 @@ final class ReplyScheduler implements Responder {
       shareCount++;
     }
     for (int index = 0; index < NodeId.GROUP_SIZE - 1; index++) {
-      int share = self.getPeer(index).slot();
+      int share = self.getPeer(index).replicaIndex();
       sentSequences[share] = peers[share].skipDeliveredReplies(sentSequences[share]);
       if (peers[share].getDeliveredEndSequence() < expiredSequence
           && sendConfirmedShare(share, confirmedSequence)) {
@@ -243,6 +246,6 @@ final class ReplyScheduler implements Responder {
   }
 
   private PeerProgress getPeer(int index) {
-    return peers[self.getPeer(index).slot()];
+    return peers[self.getPeer(index).replicaIndex()];
   }
 }

@@ -46,7 +46,7 @@ final class ReplySender {
   private final Transport transport;
   private final Clock clock;
 
-  private final SessionTable sessions;
+  private final ReplySessionTable sessions;
   private final AtomicLong nakCount;
 
   /** A superset of the IDs of the sessions with replies that were not sent. */
@@ -67,7 +67,7 @@ final class ReplySender {
 
   private int epoch;
 
-  ReplySender(Transport transport, Environment environment, SessionTable sessions) {
+  ReplySender(Transport transport, Environment environment, ReplySessionTable sessions) {
     this.transport = transport;
     clock = environment.getClock();
     Arrays.setAll(blackHoleDetectors, _ -> new BlackHoleDetector());
@@ -114,7 +114,7 @@ final class ReplySender {
       return;
     }
     nak.wrap(buffer, offset, length, ReplyNakDecoder.SCHEMA_VERSION);
-    ClientSession session = sessions.findSession(nak.sessionId());
+    ReplySession session = sessions.findSession(nak.sessionId());
     if (session == null
         || session.number() != nak.sessionNumber()
         || Sessions.getPrincipal(session.id()) != sender.getPrincipal()) {
@@ -128,14 +128,14 @@ final class ReplySender {
     resendReplies(session, nak.firstRequestNumber(), releasedSequence);
   }
 
-  private InetSocketAddress getAddress(ClientSession session) {
+  private InetSocketAddress getAddress(ReplySession session) {
     Route route = routes[session.id()];
     return route != null && route.sessionNumber() == session.number()
         ? route.address()
         : session.address();
   }
 
-  private void resendReplies(ClientSession session, long firstNumber, long releasedSequence) {
+  private void resendReplies(ReplySession session, long firstNumber, long releasedSequence) {
     ReplyRunQueue runs = session.replies().getRuns();
     int startOffset = runs.findRunEndingAfter(firstNumber);
     int releasedOffset = runs.findRunAfterSequence(runs.getStartOffset(), releasedSequence);
@@ -161,7 +161,7 @@ final class ReplySender {
   }
 
   private void sendPendingReplies(int id, long startSequence, long endSequence, boolean confirmed) {
-    ClientSession session = sessions.findSession(id);
+    ReplySession session = sessions.findSession(id);
     if (session == null) {
       pendingSessionIds.clear(id);
       return;
@@ -177,7 +177,7 @@ final class ReplySender {
   }
 
   private void sendRuns(
-      ClientSession session,
+      ReplySession session,
       ReplyRunQueue queue,
       int startOffset,
       int endOffset,
@@ -209,12 +209,7 @@ final class ReplySender {
   }
 
   private void sendMessage(
-      ClientSession session,
-      Outbox outbox,
-      Buffer runs,
-      int offset,
-      int length,
-      boolean confirmed) {
+      ReplySession session, Outbox outbox, Buffer runs, int offset, int length, boolean confirmed) {
     int headerOffset = outbox.claim(MessageType.REPLIES, RepliesEncoder.BLOCK_LENGTH + length);
     header
         .wrap(outbox.getBuffer(), headerOffset)

@@ -30,7 +30,7 @@ public final class ReplySnapshotBuilder {
   /** Returns the durable files, each pinned once, of the state before {@code nextSequence}. */
   public List<StoredFile> writeSnapshot(long nextSequence) throws IOException {
     List<StoredFile> files = new ArrayList<>(decisions.writeFiles(nextSequence));
-    files.add(new ReplyStateFile(nextSequence, new SessionTable()).captureFile(store).call());
+    files.add(new ReplyStateFile(nextSequence, new ReplySessionTable()).captureFile(store).call());
     return files;
   }
 }

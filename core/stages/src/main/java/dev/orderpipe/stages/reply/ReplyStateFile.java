@@ -13,12 +13,12 @@ import java.io.IOException;
 import java.util.List;
 
 /** The file of a snapshot that has the reply stage's state beside the pages of its decisions. */
-record ReplyStateFile(long firstKeptSequence, SessionTable sessions) {
+record ReplyStateFile(long firstKeptSequence, ReplySessionTable sessions) {
   private static final String NAME = "reply-state";
 
   /** Returns the initial state if {@code snapshot} is empty. Blocking. */
   static ReplyStateFile read(FileStore store, List<StoredFile> snapshot) throws IOException {
-    SessionTable sessions = new SessionTable();
+    ReplySessionTable sessions = new ReplySessionTable();
     for (StoredFile file : snapshot) {
       if (file.name().equals(NAME)) {
         try (StoredFileReader reader = store.openReader(file)) {
@@ -38,7 +38,7 @@ record ReplyStateFile(long firstKeptSequence, SessionTable sessions) {
    * replies that are still in flight.
    */
   Worker.Task<StoredFile> captureFile(FileStore store) {
-    SessionTable.Capture capture = sessions.captureSessions();
+    ReplySessionTable.Capture capture = sessions.captureSessions();
     return () -> {
       ByteArrayOutputStream bytes = new ByteArrayOutputStream();
       DataOutputStream data = new DataOutputStream(bytes);

@@ -54,13 +54,16 @@ public final class ReplyStateMachine implements StateMachine {
   private final Environment environment;
   private final FileStore store;
   private final DecisionStore decisions;
-  private final SessionTable sessions;
+  private final ReplySessionTable sessions;
   private final ReplyCounters counters;
   private long lastRunSequence;
   private long lastRunDigest;
 
   private ReplyStateMachine(
-      Environment environment, FileStore store, DecisionStore decisions, SessionTable sessions) {
+      Environment environment,
+      FileStore store,
+      DecisionStore decisions,
+      ReplySessionTable sessions) {
     this.store = store;
     this.environment = environment;
     this.decisions = decisions;
@@ -257,7 +260,7 @@ public final class ReplyStateMachine implements StateMachine {
     lastRunDigest = getStateHash() + input.getStreamDigest();
     lastRunSequence = input.getSequence();
     Buffer finished = run.finishRun(input.getRequestNumber(), lastRunSequence, lastRunDigest);
-    ClientSession session = sessions.findSession(input.getSessionId());
+    ReplySession session = sessions.findSession(input.getSessionId());
     if (session != null) {
       sessions.appendRun(session, finished, input.getOldestUnanswered());
     }
@@ -285,10 +288,10 @@ public final class ReplyStateMachine implements StateMachine {
     return Math.min(daysChanged.getBuffer().getLong(offset), daysChanged.getSequence());
   }
 
-  private ClientSession decodeSession(Buffer buffer, int offset) {
+  private ReplySession decodeSession(Buffer buffer, int offset) {
     opened.wrap(buffer, offset, SessionOpenedDecoder.BLOCK_LENGTH, VERSION);
     int addressOffset = offset + SessionOpenedDecoder.addressEncodingOffset();
-    return new ClientSession(
+    return new ReplySession(
         opened.sessionId(),
         opened.sessionNumber(),
         Addresses.decode(buffer, addressOffset, opened.port()),

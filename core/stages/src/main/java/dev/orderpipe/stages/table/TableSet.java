@@ -141,7 +141,7 @@ public final class TableSet implements AutoCloseable {
   public void writeSnapshot(Consumer<List<StoredFile>> onSuccess, Consumer<IOException> onFailure) {
     isWriting = true;
     writer.submit(
-        store.getTurns().delayTask(captureTables()),
+        store.getScheduler().delayTask(captureTables()),
         files -> {
           isWriting = false;
           onSuccess.accept(files);

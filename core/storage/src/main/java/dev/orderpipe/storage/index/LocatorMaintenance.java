@@ -43,7 +43,7 @@ final class LocatorMaintenance {
     this.runtime = runtime;
     this.layout = layout;
     this.pool = pool;
-    slicer = new WorkSlicer(runtime.getTurns());
+    slicer = new WorkSlicer(runtime.getScheduler());
     mergeStepCount = runtime.registerMetric("merge_steps_total");
     evictionCount = runtime.registerMetric("evictions_total");
   }
@@ -162,7 +162,7 @@ final class LocatorMaintenance {
         Worker.Task<List<Segment>> step = merge.createStep(runtime.getFiles(), pool, slicer);
         startStep(
             () -> {
-              runtime.getTurns().waitForTurn();
+              runtime.getScheduler().waitForTimeSlice();
               return step.call();
             },
             merged -> completeMergeStep(locators, merge, merged));
@@ -173,7 +173,7 @@ final class LocatorMaintenance {
 
   /** The first flush after the catch-up resumes it. The filter covers its inputs meanwhile. */
   private boolean isDeferred(LocatorMerge merge) {
-    return runtime.getTurns().isCatchingUp()
+    return runtime.getScheduler().isCatchingUp()
         && merge.getOutput().getRuns().level() > MAX_CATCH_UP_LEVEL;
   }
 

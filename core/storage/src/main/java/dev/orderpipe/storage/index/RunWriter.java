@@ -48,7 +48,7 @@ final class RunWriter {
             runtime.getMemory().allocateHugePages(Integer.BYTES << layout.runBits()));
     blockIndexesAddress =
         RawMemory.getAddress(runtime.getMemory().allocate(Short.BYTES << layout.runBits()));
-    slicer = new WorkSlicer(runtime.getTurns());
+    slicer = new WorkSlicer(runtime.getScheduler());
     blockEnds = new int[layout.getRunBlockCount() + 1];
   }
 

@@ -1,17 +1,19 @@
 package dev.orderpipe.storage.index;
 
-import dev.orderpipe.storage.BackgroundTurns;
+import dev.orderpipe.storage.BackgroundScheduler;
 
-/** Cuts one worker's passes over many entries into slices; see {@link BackgroundTurns#endSlice}. */
+/**
+ * Cuts one worker's passes over many entries into slices; see {@link BackgroundScheduler#endSlice}.
+ */
 final class WorkSlicer {
   /** A pass takes 5 to 20 ns per entry. */
   static final int SLICE_ENTRIES = 1 << 14;
 
-  private final BackgroundTurns turns;
+  private final BackgroundScheduler scheduler;
   private int entryCount;
 
-  WorkSlicer(BackgroundTurns turns) {
-    this.turns = turns;
+  WorkSlicer(BackgroundScheduler scheduler) {
+    this.scheduler = scheduler;
   }
 
   /** Counts entries that were just processed. Blocking. */
@@ -19,7 +21,7 @@ final class WorkSlicer {
     entryCount += count;
     if (entryCount >= SLICE_ENTRIES) {
       entryCount = 0;
-      turns.endSlice();
+      scheduler.endSlice();
     }
   }
 }

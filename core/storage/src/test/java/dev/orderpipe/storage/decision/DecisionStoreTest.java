@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.orderpipe.protocol.BatchDigest;
 import dev.orderpipe.storage.CorruptFileException;
-import dev.orderpipe.storage.SimulatedHost;
+import dev.orderpipe.storage.SimulatedStoreHost;
 import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.storage.StoredFile;
 import dev.orderpipe.storage.block.Block;
@@ -34,7 +34,7 @@ class DecisionStoreTest {
   private static final int FOOTER_BYTES = Long.BYTES + 2 * Integer.BYTES + Block.CHECKSUM_BYTES;
 
   private SplittableRandom random;
-  private SimulatedHost host;
+  private SimulatedStoreHost host;
   private StorageSettings settings;
   private DecisionStore store;
   private long firstSequence;
@@ -190,7 +190,7 @@ class DecisionStoreTest {
 
   private void createStore(long seed, int pageBits) throws IOException {
     random = new SplittableRandom(seed);
-    host = new SimulatedHost(seed);
+    host = new SimulatedStoreHost(seed);
     settings = new StorageSettings(4, pageBits, 0);
     snapshotFiles = List.of();
     store = DecisionStore.load(host.getProcess(), host.getStore(), settings, snapshotFiles, 1);

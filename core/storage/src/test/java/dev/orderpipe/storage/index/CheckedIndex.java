@@ -2,7 +2,7 @@ package dev.orderpipe.storage.index;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import dev.orderpipe.storage.SimulatedHost;
+import dev.orderpipe.storage.SimulatedStoreHost;
 import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
@@ -18,14 +18,14 @@ import java.util.stream.Stream;
 final class CheckedIndex {
   record DayKey(int day, long high, int low) {}
 
-  private final SimulatedHost host;
+  private final SimulatedStoreHost host;
   private final StorageSettings settings;
   private final LookupBatch batch = new LookupBatch();
   private Map<DayKey, Long> model = new LinkedHashMap<>();
   private RequestIndex index;
   private long lastSequence;
 
-  CheckedIndex(SimulatedHost host, StorageSettings settings) throws IOException {
+  CheckedIndex(SimulatedStoreHost host, StorageSettings settings) throws IOException {
     this.host = host;
     this.settings = settings;
     load(List.of(), Map.of());

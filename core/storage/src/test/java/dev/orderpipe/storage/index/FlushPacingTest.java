@@ -2,7 +2,7 @@ package dev.orderpipe.storage.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.orderpipe.storage.SimulatedHost;
+import dev.orderpipe.storage.SimulatedStoreHost;
 import dev.orderpipe.storage.StorageSettings;
 import java.io.IOException;
 import java.time.Duration;
@@ -17,7 +17,7 @@ class FlushPacingTest {
   private static final Duration SLOW_RUN_DURATION = Duration.ofSeconds(2);
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final SimulatedHost host = new SimulatedHost(1);
+  private final SimulatedStoreHost host = new SimulatedStoreHost(1);
   private final CheckedIndex checked =
       new CheckedIndex(host, new StorageSettings(RUN_BITS, 4, Long.MAX_VALUE));
 

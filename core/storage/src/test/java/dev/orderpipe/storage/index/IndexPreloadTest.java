@@ -2,7 +2,7 @@ package dev.orderpipe.storage.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.orderpipe.storage.SimulatedHost;
+import dev.orderpipe.storage.SimulatedStoreHost;
 import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.storage.StoredFile;
 import java.io.IOException;
@@ -17,7 +17,7 @@ class IndexPreloadTest {
   private static final String MEMORY_METRIC = "index_locator_memory_bytes";
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final SimulatedHost host = new SimulatedHost(1);
+  private final SimulatedStoreHost host = new SimulatedStoreHost(1);
   private CheckedIndex checked = createIndex(Long.MAX_VALUE);
 
   IndexPreloadTest() throws IOException {}

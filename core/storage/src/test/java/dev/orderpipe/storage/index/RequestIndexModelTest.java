@@ -2,7 +2,7 @@ package dev.orderpipe.storage.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.orderpipe.storage.SimulatedHost;
+import dev.orderpipe.storage.SimulatedStoreHost;
 import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.storage.StoredFile;
 import dev.orderpipe.storage.index.CheckedIndex.DayKey;
@@ -24,7 +24,7 @@ class RequestIndexModelTest {
   private record State(Map<DayKey, Long> model, int day, long hash) {}
 
   private SplittableRandom random;
-  private SimulatedHost host;
+  private SimulatedStoreHost host;
   private CheckedIndex checked;
   private int day;
   private State snapshotState;
@@ -33,7 +33,7 @@ class RequestIndexModelTest {
   @Property(tries = 60, seed = "1", shrinking = ShrinkingMode.OFF)
   void indexBehavesLikeMap(@ForAll long seed) throws IOException {
     random = new SplittableRandom(seed);
-    host = new SimulatedHost(seed);
+    host = new SimulatedStoreHost(seed);
     long memoryCapBytes = random.nextBoolean() ? random.nextInt(10_000) : Long.MAX_VALUE;
     checked = new CheckedIndex(host, new StorageSettings(random.nextInt(4, 10), 4, memoryCapBytes));
     day = 1;

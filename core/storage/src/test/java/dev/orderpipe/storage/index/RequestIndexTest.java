@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.orderpipe.storage.CorruptFileException;
-import dev.orderpipe.storage.SimulatedHost;
+import dev.orderpipe.storage.SimulatedStoreHost;
 import dev.orderpipe.storage.StorageSettings;
 import dev.orderpipe.storage.StoredFile;
 import dev.orderpipe.storage.block.FileSeries;
@@ -31,12 +31,12 @@ class RequestIndexTest {
   private static final int UNFILTERED_RUN_COUNT = 1 << RunFilter.LEVEL;
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private SimulatedHost host;
+  private SimulatedStoreHost host;
   private CheckedIndex checked;
 
   @BeforeEach
   void createIndex() throws IOException {
-    host = new SimulatedHost(1);
+    host = new SimulatedStoreHost(1);
     checked = new CheckedIndex(host, SETTINGS);
   }
 
@@ -44,7 +44,7 @@ class RequestIndexTest {
   void replicasWithDifferentTimingAndSnapshotsWriteIdenticalFiles() throws IOException {
     List<DayKey> keys = createKeys(20 * RUN_ENTRIES + 20);
     checked.applyBatch(keys);
-    SimulatedHost otherHost = new SimulatedHost(2);
+    SimulatedStoreHost otherHost = new SimulatedStoreHost(2);
     CheckedIndex other = new CheckedIndex(otherHost, new StorageSettings(RUN_BITS, 4, 0));
     for (int i = 0; i < keys.size(); i += 10) {
       other.applyBatch(keys.subList(i, i + 10));
@@ -154,7 +154,7 @@ class RequestIndexTest {
   @Test
   void filterOfALoadedTableCoversTheLocatorsWhoseMergesACatchUpDefers() throws IOException {
     checked = new CheckedIndex(host, new StorageSettings(10, 4, 0));
-    host.getStore().getTurns().setCatchingUp(true);
+    host.getStore().getScheduler().setCatchingUp(true);
     insertRuns(/* tableId= */ 0, UNFILTERED_RUN_COUNT + 2);
 
     checked.load(checked.takeSnapshot(), checked.copyModel());

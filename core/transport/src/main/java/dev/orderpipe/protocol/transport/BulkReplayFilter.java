@@ -10,7 +10,7 @@ import java.util.Set;
  * Thread-safe.
  */
 final class BulkReplayFilter {
-  enum Verdict {
+  enum Result {
     ADMITTED,
     OUTDATED_CHALLENGE,
     REPLAY
@@ -37,7 +37,7 @@ final class BulkReplayFilter {
   }
 
   /** {@code tag} is a part of the request's verified authentication tag. */
-  synchronized Verdict admitRequest(long requestChallenge, long tag) {
+  synchronized Result admitRequest(long requestChallenge, long tag) {
     long nowMicros = clock.getEpochMicros();
     if (admittedTags.size() == REQUESTS_PER_CHALLENGE
         || Math.abs(nowMicros - challengeStartMicros) > MAX_AGE_MICROS) {
@@ -46,8 +46,8 @@ final class BulkReplayFilter {
       challengeStartMicros = nowMicros;
     }
     if (requestChallenge != challenge) {
-      return Verdict.OUTDATED_CHALLENGE;
+      return Result.OUTDATED_CHALLENGE;
     }
-    return admittedTags.add(tag) ? Verdict.ADMITTED : Verdict.REPLAY;
+    return admittedTags.add(tag) ? Result.ADMITTED : Result.REPLAY;
   }
 }

@@ -1,9 +1,9 @@
 package dev.orderpipe.protocol.transport;
 
 import dev.orderpipe.protocol.NodeId;
+import dev.orderpipe.protocol.replicaIndex.Assignment;
+import dev.orderpipe.protocol.replicaIndex.SlotTable;
 import dev.orderpipe.protocol.site.Site;
-import dev.orderpipe.protocol.slot.Assignment;
-import dev.orderpipe.protocol.slot.SlotTable;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -52,7 +52,7 @@ final class NodeDirectory {
     return version;
   }
 
-  /** An occupant stops before it adopts the table that replaces it, so its version stays lower. */
+  /** An instance stops before it adopts the table that replaces it, so its version stays lower. */
   boolean isFenced(NodeId node, int senderVersion) {
     return senderVersion < version && senderVersion < generations.get(node.index());
   }

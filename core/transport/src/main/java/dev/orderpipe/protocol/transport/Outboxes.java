@@ -188,7 +188,9 @@ final class Outboxes {
     return compressor.compressMessages(packet, end);
   }
 
-  /** Starts at the sender's own slot, so each receiver is the first target of one replica. */
+  /**
+   * Starts at the sender's own replica index, so each receiver is the first target of one replica.
+   */
   private void sendToGroup(Role role, Buffer datagram, int length) {
     for (int i = 0; i < NodeId.GROUP_SIZE; i++) {
       NodeId member = NodeId.of(role, (identity.endpoint() + i) % NodeId.GROUP_SIZE);

@@ -6,18 +6,18 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.auth.PeerKeys;
 import dev.orderpipe.protocol.auth.Primitives;
 import dev.orderpipe.protocol.auth.Principals;
+import dev.orderpipe.protocol.replicaIndex.KeyMessage;
+import dev.orderpipe.protocol.replicaIndex.SiteMessage;
+import dev.orderpipe.protocol.replicaIndex.SlotDatagram;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.ReplaceRequest;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.TableRequest;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.TableUpdate;
+import dev.orderpipe.protocol.replicaIndex.SlotTable;
+import dev.orderpipe.protocol.replicaIndex.SplitMessage;
+import dev.orderpipe.protocol.replicaIndex.SplitMessage.SplitUpdate;
 import dev.orderpipe.protocol.site.Site;
 import dev.orderpipe.protocol.site.SiteMap;
-import dev.orderpipe.protocol.slot.KeyMessage;
-import dev.orderpipe.protocol.slot.SiteMessage;
-import dev.orderpipe.protocol.slot.SlotDatagram;
-import dev.orderpipe.protocol.slot.SlotMessage;
-import dev.orderpipe.protocol.slot.SlotMessage.ReplaceRequest;
-import dev.orderpipe.protocol.slot.SlotMessage.TableRequest;
-import dev.orderpipe.protocol.slot.SlotMessage.TableUpdate;
-import dev.orderpipe.protocol.slot.SlotTable;
-import dev.orderpipe.protocol.slot.SplitMessage;
-import dev.orderpipe.protocol.slot.SplitMessage.SplitUpdate;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -172,7 +172,7 @@ public final class SlotChannel {
     }
   }
 
-  /** Uses the addresses of {@code table}, if it is newer, and fences the earlier occupants. */
+  /** Uses the addresses of {@code table}, if it is newer, and fences the earlier instances. */
   public void adoptTable(SlotTable table) {
     if (table.isNewerThan(getTable())) {
       directory.setTable(table);
@@ -241,7 +241,7 @@ public final class SlotChannel {
   }
 
   /**
-   * All gateways notice a new table at once, and none needs it before the new occupant has caught
+   * All gateways notice a new table at once, and none needs it before the new instance has caught
    * up. So they get it only on request, and ask one node at a time.
    */
   private void requestTableAsGateway(int peer, InetSocketAddress address, long nowNs) {

@@ -214,7 +214,7 @@ public final class Transport {
     return NodeId.ALL.get(identity.endpoint());
   }
 
-  /** Returns whether the current occupants of two slots have the same IP address. */
+  /** Returns whether the current instances of two slots have the same IP address. */
   public boolean isSameHost(NodeId first, NodeId second) {
     NodeDirectory directory = identity.directory();
     return directory

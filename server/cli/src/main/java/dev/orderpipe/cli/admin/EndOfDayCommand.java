@@ -6,9 +6,9 @@ import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.client.ClusterAccess;
 import dev.orderpipe.client.GatewayClient;
 import dev.orderpipe.client.GatewaySettings;
+import dev.orderpipe.supervisor.operator.ExpiryProcedure;
+import dev.orderpipe.supervisor.operator.ExpiryProcedure.Action;
 import dev.orderpipe.supervisor.operator.OperatorException;
-import dev.orderpipe.supervisor.operator.OrderExpiry;
-import dev.orderpipe.supervisor.operator.OrderExpiry.Action;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -44,7 +44,7 @@ public final class EndOfDayCommand implements Callable<Integer> {
     ClusterAccess access = ClusterAccess.readOperator(directory.getDirectory().path());
     try (GatewayClient client = GatewayClient.connect(access, GatewaySettings.DEFAULT)) {
       printActions(
-          new OrderExpiry(client).expireOrders(force, System.getProperty("user.name"), cause));
+          new ExpiryProcedure(client).expireOrders(force, System.getProperty("user.name"), cause));
       return 0;
     } catch (IllegalArgumentException e) {
       throw CommandException.forBadInput(e);

@@ -3,14 +3,14 @@ package dev.orderpipe.cli.admin;
 import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.io.system.scheduling.PollingSettings;
-import dev.orderpipe.node.slot.ReplaceClient;
+import dev.orderpipe.node.replicaIndex.ReplaceClient;
 import dev.orderpipe.node.status.NodeState;
 import dev.orderpipe.node.status.NodeSummary;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.protocol.slot.ReplaceVerdict;
+import dev.orderpipe.protocol.replicaIndex.ReplaceResult;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.Polling;
@@ -60,7 +60,7 @@ public final class ReplaceCommand implements Callable<Integer> {
     NodeConfig node = parameters.selectNode(cluster);
     InetAddress host = HostOption.resolveHost(cluster.config(), hostName);
     OptionRanges.checkPositive("--timeout", timeoutSeconds);
-    checkVerdict(node, requestMove(cluster, node, host));
+    checkResult(node, requestMove(cluster, node, host));
     PrintWriter output = spec.commandLine().getOut();
     output.printf("The slot of %s is on %s.%n", node.name(), hostName);
     output.printf(
@@ -68,7 +68,7 @@ public final class ReplaceCommand implements Callable<Integer> {
     return 0;
   }
 
-  private Optional<ReplaceVerdict> requestMove(Cluster cluster, NodeConfig node, InetAddress host)
+  private Optional<ReplaceResult> requestMove(Cluster cluster, NodeConfig node, InetAddress host)
       throws IOException {
     KeySource key = cluster.directory().getKeyFiles().readClientKey(Principals.OPERATOR);
     try (SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE)) {
@@ -77,14 +77,14 @@ public final class ReplaceCommand implements Callable<Integer> {
       while (!client.isFinished() && System.nanoTime() - deadlineNs < 0) {
         environment.runCycle(client);
       }
-      return client.getVerdict();
+      return client.getResult();
     }
   }
 
-  private void checkVerdict(NodeConfig node, Optional<ReplaceVerdict> verdict) {
-    if (!verdict.equals(Optional.of(ReplaceVerdict.COMMITTED))) {
+  private void checkResult(NodeConfig node, Optional<ReplaceResult> result) {
+    if (!result.equals(Optional.of(ReplaceResult.COMMITTED))) {
       String cause =
-          verdict.map(ReplaceVerdict::getDescription).orElse("no leader of its partition answers");
+          result.map(ReplaceResult::getDescription).orElse("no leader of its partition answers");
       throw CommandException.forFailure(
           "the move of %s to %s is not confirmed: %s".formatted(node.name(), hostName, cause));
     }

@@ -115,11 +115,11 @@ public final class UpCommand implements Callable<Integer> {
     }
     ClusterConfig current = cluster.directory().applyStoredSlotTables(cluster.config());
     for (NodeConfig node : nodes) {
-      NodeConfig occupant = current.getNode(node.partition(), node.id());
-      if (!occupant.equals(node)) {
+      NodeConfig instance = current.getNode(node.partition(), node.id());
+      if (!instance.equals(node)) {
         output.printf(
             "%s is fenced and stops: its slot has moved to %s.%n",
-            node.name(), occupant.formatAddress());
+            node.name(), instance.formatAddress());
       }
     }
   }

@@ -1,7 +1,7 @@
 package dev.orderpipe.cli.chaos;
 
+import dev.orderpipe.chaos.ChaosScenario;
 import dev.orderpipe.chaos.ChaosSettings;
-import dev.orderpipe.chaos.Scenario;
 import dev.orderpipe.chaos.ScenarioResult;
 import dev.orderpipe.chaos.ScenarioRunner;
 import dev.orderpipe.chaos.Scenarios;
@@ -94,7 +94,7 @@ public final class ChaosCommand implements Callable<Integer> {
       return 0;
     }
     RandomGenerator random = new SplittableRandom(seed);
-    List<Scenario> schedule = createSchedule(random);
+    List<ChaosScenario> schedule = createSchedule(random);
     output.println(
         "Starting a cluster for " + schedule.size() + " scenario(s) with --seed " + seed);
     try (ScenarioRunner runner = startRunner()) {
@@ -102,7 +102,7 @@ public final class ChaosCommand implements Callable<Integer> {
         output.println(ScenarioResult.TEXT_HEADER);
       }
       List<String> violations = new ArrayList<>();
-      for (Scenario scenario : schedule) {
+      for (ChaosScenario scenario : schedule) {
         ScenarioResult result = runner.runScenario(scenario, random.nextLong(Long.MAX_VALUE));
         output.println(keyValues ? result.formatKeyValues() : result.formatText());
         result.timeViolations().forEach(violation -> violations.add(scenario + ": " + violation));
@@ -128,17 +128,17 @@ public final class ChaosCommand implements Callable<Integer> {
     }
   }
 
-  private List<Scenario> createSchedule(RandomGenerator random) {
+  private List<ChaosScenario> createSchedule(RandomGenerator random) {
     if (prefixes != null) {
       return prefixes.stream().flatMap(prefix -> findScenarios(prefix).stream()).toList();
     }
-    List<Scenario> schedule = new ArrayList<>(Scenarios.ALL);
+    List<ChaosScenario> schedule = new ArrayList<>(Scenarios.ALL);
     Collections.shuffle(schedule, random);
     return schedule;
   }
 
-  private static List<Scenario> findScenarios(String prefix) {
-    List<Scenario> matches =
+  private static List<ChaosScenario> findScenarios(String prefix) {
+    List<ChaosScenario> matches =
         Scenarios.ALL.stream().filter(scenario -> scenario.getName().startsWith(prefix)).toList();
     if (matches.isEmpty()) {
       throw CommandException.forBadInput(

@@ -80,7 +80,7 @@ public final class StandbyCommand implements Callable<Integer> {
       }
     }
     return original.withSite(
-        new SecureRandom().nextLong(1, Long.MAX_VALUE), layout.partitions(), layout.refill());
+        new SecureRandom().nextLong(1, Long.MAX_VALUE), layout.partitions(), layout.replacement());
   }
 
   /** On the primary's machine, the default follows all ports that the primary reserves. */
@@ -88,7 +88,7 @@ public final class StandbyCommand implements Callable<Integer> {
     return placement.hasHosts()
         ? HostPlacementOptions.DEFAULT_BASE_PORT
         : Math.max(
-                original.refill().supervisorPort() + original.getNodes().size(),
+                original.replacement().supervisorPort() + original.getNodes().size(),
                 original.getNodes().stream()
                     .mapToInt(node -> node.address().getPort())
                     .max()

@@ -6,7 +6,7 @@ import dev.orderpipe.protocol.config.Host;
 import dev.orderpipe.protocol.config.PartitionConfig;
 import dev.orderpipe.protocol.config.Placement;
 import dev.orderpipe.protocol.config.PlacementRules;
-import dev.orderpipe.protocol.config.RefillConfig;
+import dev.orderpipe.protocol.config.ReplacementConfig;
 import dev.orderpipe.supervisor.hosts.HostFile;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
@@ -56,9 +56,9 @@ public final class HostPlacementOptions {
   @Option(
       names = "--refill-delay",
       paramLabel = "SECONDS",
-      defaultValue = "" + RefillConfig.DEFAULT_DELAY_SECONDS,
+      defaultValue = "" + ReplacementConfig.DEFAULT_DELAY_SECONDS,
       description = "How long a node must be silent before a spare takes its slot.")
-  private int refillDelaySeconds;
+  private int replacementDelaySeconds;
 
   public boolean hasHosts() {
     return hostFile != null || !hostNames.isEmpty();
@@ -76,14 +76,14 @@ public final class HostPlacementOptions {
             hosts.nodeHosts(),
             Objects.requireNonNullElse(basePort, defaultBasePort),
             partitionCount);
-    RefillConfig refill =
-        RefillConfig.createDefault(partitions)
+    ReplacementConfig replacement =
+        ReplacementConfig.createDefault(partitions)
             .withSpares(
                 hosts.spareHosts().stream().map(Host::address).toList(),
-                Duration.ofSeconds(refillDelaySeconds))
+                Duration.ofSeconds(replacementDelaySeconds))
             .withDomains(FailureDomains.of(allHosts));
     return ClusterConfig.createDefault(clusterId, accountCount, gatewayCount, partitions)
-        .withRefill(refill);
+        .withReplacementConfig(replacement);
   }
 
   private HostFile readHosts() throws IOException {

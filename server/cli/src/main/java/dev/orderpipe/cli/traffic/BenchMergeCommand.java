@@ -35,14 +35,14 @@ public final class BenchMergeCommand implements Callable<Integer> {
       reports.add(ShareReport.readFrom(file));
     }
     try {
-      printRun(new MergedRun(reports), spec.commandLine().getOut());
+      printRun(new MergedReport(reports), spec.commandLine().getOut());
     } catch (IllegalArgumentException e) {
       throw CommandException.forBadInput(e);
     }
     return 0;
   }
 
-  private void printRun(MergedRun run, PrintWriter output) throws IOException {
+  private void printRun(MergedReport run, PrintWriter output) throws IOException {
     List<LatencyReport> phases = run.mergeEachPhase();
     for (int index = 0; phases.size() > 1 && index < phases.size(); index++) {
       output.println("phase=" + (index + 1) + " " + phases.get(index).formatKeyValues());

@@ -3,7 +3,7 @@ package dev.orderpipe.migration.block;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Environment.Priority;
 import dev.orderpipe.io.Worker;
-import dev.orderpipe.storage.BackgroundTurns;
+import dev.orderpipe.storage.BackgroundScheduler;
 import dev.orderpipe.storage.CorruptFileException;
 import dev.orderpipe.storage.FileStore;
 import dev.orderpipe.storage.StoredFile;
@@ -89,13 +89,13 @@ public final class StoreRuntime {
         suffix, _ -> environment.createWorker(name + "-" + suffix, priority));
   }
 
-  /** Runs {@code task} on the writer in this replica's turn, as {@link #submit} does. */
+  /** Runs {@code task} on the writer in this replica's time slice, as {@link #submit} does. */
   public <T> void write(Worker.Task<T> task, Consumer<T> onSuccess) {
-    submit(getWriter(), getTurns().delayTask(task), onSuccess);
+    submit(getWriter(), getScheduler().delayTask(task), onSuccess);
   }
 
-  public BackgroundTurns getTurns() {
-    return files.getStore().getTurns();
+  public BackgroundScheduler getScheduler() {
+    return files.getStore().getScheduler();
   }
 
   /** A failure of {@code task} fails the store. A failed or closed store gets no callbacks. */
@@ -138,7 +138,7 @@ public final class StoreRuntime {
       Consumer<IOException> onFailure) {
     getWriter()
         .submit(
-            getTurns().delayTask(() -> completeSnapshot(parts, ownerFile)),
+            getScheduler().delayTask(() -> completeSnapshot(parts, ownerFile)),
             onSuccess,
             cause -> {
               // After any other failure, such as a full disk, the next snapshot may succeed.

@@ -119,7 +119,7 @@ final class LocatorMaintenance {
         Worker.Task<List<Segment>> step = merge.createStep(runtime.getFiles(), pool);
         startStep(
             () -> {
-              runtime.getTurns().waitForTurn();
+              runtime.getScheduler().waitForTimeSlice();
               return step.call();
             },
             merged -> completeMergeStep(locators, merge, merged));

@@ -113,10 +113,13 @@ final class LongTable {
   void removeRow(int row) {
     int mask = slots.length - 1;
     int gap = findSlot(getKey(row));
-    for (int slot = (gap + 1) & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
-      if (((slot - getFirstSlot(getKey(slots[slot] - 1))) & mask) >= ((slot - gap) & mask)) {
-        slots[gap] = slots[slot];
-        gap = slot;
+    for (int replicaIndex = (gap + 1) & mask;
+        slots[replicaIndex] != 0;
+        replicaIndex = (replicaIndex + 1) & mask) {
+      if (((replicaIndex - getFirstSlot(getKey(slots[replicaIndex] - 1))) & mask)
+          >= ((replicaIndex - gap) & mask)) {
+        slots[gap] = slots[replicaIndex];
+        gap = replicaIndex;
       }
     }
     slots[gap] = 0;
@@ -183,11 +186,11 @@ final class LongTable {
 
   /** Returns the slot of {@code key}, or the vacant one that ends its search. */
   private int findSlot(long key) {
-    int slot = getFirstSlot(key);
-    while (slots[slot] != 0 && getKey(slots[slot] - 1) != key) {
-      slot = (slot + 1) & (slots.length - 1);
+    int replicaIndex = getFirstSlot(key);
+    while (slots[replicaIndex] != 0 && getKey(slots[replicaIndex] - 1) != key) {
+      replicaIndex = (replicaIndex + 1) & (slots.length - 1);
     }
-    return slot;
+    return replicaIndex;
   }
 
   private int getFirstSlot(long key) {

@@ -10,10 +10,10 @@ import dev.orderpipe.protocol.auth.PeerKeys;
 import dev.orderpipe.protocol.auth.Primitives;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.Host;
-import dev.orderpipe.protocol.slot.KeyMessage;
-import dev.orderpipe.protocol.slot.KeyMessage.Peers;
-import dev.orderpipe.protocol.slot.KeyMessage.Status;
-import dev.orderpipe.protocol.slot.SlotDatagram;
+import dev.orderpipe.protocol.replicaIndex.KeyMessage;
+import dev.orderpipe.protocol.replicaIndex.KeyMessage.Peers;
+import dev.orderpipe.protocol.replicaIndex.KeyMessage.Status;
+import dev.orderpipe.protocol.replicaIndex.SlotDatagram;
 import dev.orderpipe.protocol.transport.KeyExchange;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -115,7 +115,7 @@ final class KeySurvey implements Agent, KeyExchange.Link {
     }
     if (!config.isSingleMachine()) {
       for (Host host : config.getHosts()) {
-        addTarget(config.getSiteId(), 0, config.refill().getSupervisorAddress(host.address()));
+        addTarget(config.getSiteId(), 0, config.replacement().getSupervisorAddress(host.address()));
       }
     }
     startOffer(keyring.getKeys().getSendingGeneration());

@@ -22,7 +22,7 @@ public final class BudgetMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(BudgetMonitor.class);
 
   /** The replicas of a group check in turn, so that each learns of another's exit first. */
-  private static final long TURN_NS = TimeUnit.SECONDS.toNanos(3);
+  private static final long TIME_SLICE_NS = TimeUnit.SECONDS.toNanos(3);
 
   private final NodeId self;
   private final Environment environment;
@@ -62,8 +62,8 @@ public final class BudgetMonitor {
         if (nowNs >= nextCheckNs) {
           nextCheckNs =
               nowNs
-                  + environment.getClock().getAlignedDelayNs(NodeId.GROUP_SIZE * TURN_NS)
-                  + self.slot() * TURN_NS;
+                  + environment.getClock().getAlignedDelayNs(NodeId.GROUP_SIZE * TIME_SLICE_NS)
+                  + self.replicaIndex() * TIME_SLICE_NS;
           checkIndexMemory(status);
           readBudget();
         }

@@ -33,8 +33,9 @@ record NodeCounts(
       return initial;
     }
 
-    int chainCount = Math.ceilDiv(cluster.refill().maxNodesPerSpare(), Role.ALL.size());
-    return countNodes(cluster, node -> node.partition() < chainCount && node.id().slot() == 0);
+    int chainCount = Math.ceilDiv(cluster.replacement().maxNodesPerSpare(), Role.ALL.size());
+    return countNodes(
+        cluster, node -> node.partition() < chainCount && node.id().replicaIndex() == 0);
   }
 
   private static NodeCounts countNodes(ClusterConfig cluster, Predicate<NodeConfig> isIncluded) {

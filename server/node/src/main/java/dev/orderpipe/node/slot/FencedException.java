@@ -1,10 +1,10 @@
-package dev.orderpipe.node.slot;
+package dev.orderpipe.node.replicaIndex;
 
 import dev.orderpipe.protocol.config.HostAndPort;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.protocol.slot.Assignment;
+import dev.orderpipe.protocol.replicaIndex.Assignment;
 
-/** Stops a node whose slot has another occupant. The node must not be started again. */
+/** Stops a node whose slot has another instance. The node must not be started again. */
 public final class FencedException extends RuntimeException {
   FencedException(NodeConfig node, Assignment successor) {
     super(

@@ -1,4 +1,4 @@
-package dev.orderpipe.node.slot;
+package dev.orderpipe.node.replicaIndex;
 
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Clock;
@@ -14,15 +14,15 @@ import dev.orderpipe.protocol.auth.Primitives;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.protocol.slot.KeyMessage;
-import dev.orderpipe.protocol.slot.SlotDatagram;
-import dev.orderpipe.protocol.slot.SlotMessage;
-import dev.orderpipe.protocol.slot.SlotMessage.HostRequest;
-import dev.orderpipe.protocol.slot.SlotMessage.HostResponse;
-import dev.orderpipe.protocol.slot.SlotMessage.TableRequest;
-import dev.orderpipe.protocol.slot.SlotMessage.TableUpdate;
-import dev.orderpipe.protocol.slot.SlotTable;
-import dev.orderpipe.protocol.slot.SlotTableFile;
+import dev.orderpipe.protocol.replicaIndex.KeyMessage;
+import dev.orderpipe.protocol.replicaIndex.SlotDatagram;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.HostRequest;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.HostResponse;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.TableRequest;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.TableUpdate;
+import dev.orderpipe.protocol.replicaIndex.SlotTable;
+import dev.orderpipe.protocol.replicaIndex.SlotTableFile;
 import dev.orderpipe.protocol.transport.KeyExchange;
 import dev.orderpipe.tuning.HostMemory;
 import java.io.IOException;
@@ -111,7 +111,7 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
   public static InetSocketAddress getListenAddress(ClusterConfig config, InetAddress host) {
     return config.getNodes().stream().allMatch(node -> node.isOn(host))
         ? new InetSocketAddress(host, 0)
-        : config.refill().getSupervisorAddress(host);
+        : config.replacement().getSupervisorAddress(host);
   }
 
   /** Returns the configuration with the newest tables that are on this machine's disk. */
@@ -126,7 +126,7 @@ public final class HostAgent implements Agent, DatagramSocket.Receiver {
    */
   public void measureLoad(DoubleSupplier source, int coreCount) {
     this.coreCount = coreCount;
-    if (config.refill().spares().contains(host)) {
+    if (config.replacement().spares().contains(host)) {
       load = new ProcessorLoad(source, coreCount, clock.getMonotonicNs());
     }
   }

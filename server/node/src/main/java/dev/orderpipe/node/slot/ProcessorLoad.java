@@ -1,4 +1,4 @@
-package dev.orderpipe.node.slot;
+package dev.orderpipe.node.replicaIndex;
 
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;

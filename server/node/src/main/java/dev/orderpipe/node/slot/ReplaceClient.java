@@ -1,4 +1,4 @@
-package dev.orderpipe.node.slot;
+package dev.orderpipe.node.replicaIndex;
 
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Environment;
@@ -9,10 +9,10 @@ import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.config.OperatorTransports;
-import dev.orderpipe.protocol.slot.ReplaceVerdict;
-import dev.orderpipe.protocol.slot.SlotMessage;
-import dev.orderpipe.protocol.slot.SlotMessage.ReplaceRequest;
-import dev.orderpipe.protocol.slot.SlotMessage.ReplaceResponse;
+import dev.orderpipe.protocol.replicaIndex.ReplaceResult;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.ReplaceRequest;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.ReplaceResponse;
 import dev.orderpipe.protocol.transport.SlotChannel;
 import dev.orderpipe.protocol.transport.Transport;
 import java.io.IOException;
@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Repeats an operator's request to move a slot until the leader has given a final verdict. */
+/** Repeats an operator's request to move a slot until the leader has given a final result. */
 public final class ReplaceClient implements Agent {
   private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -35,7 +35,7 @@ public final class ReplaceClient implements Agent {
   private long nextRequestNs;
   private boolean awaitingResponse;
   private boolean mayResend;
-  private @Nullable ReplaceVerdict verdict;
+  private @Nullable ReplaceResult result;
 
   /** Opens a socket, which closes with {@code environment}. */
   public ReplaceClient(
@@ -54,15 +54,15 @@ public final class ReplaceClient implements Agent {
     channel.setMessageListener((message, _, _) -> onMessage(message));
   }
 
-  /** Returns the most informative recent verdict, or nothing if no leader has answered. */
-  public Optional<ReplaceVerdict> getVerdict() {
-    return Optional.ofNullable(verdict);
+  /** Returns the most informative recent result, or nothing if no leader has answered. */
+  public Optional<ReplaceResult> getResult() {
+    return Optional.ofNullable(result);
   }
 
   public boolean isFinished() {
-    return verdict == ReplaceVerdict.COMMITTED
-        || verdict == ReplaceVerdict.SHARED_FAILURE_DOMAIN
-        || verdict == ReplaceVerdict.HOST_UNAVAILABLE;
+    return result == ReplaceResult.COMMITTED
+        || result == ReplaceResult.SHARED_FAILURE_DOMAIN
+        || result == ReplaceResult.HOST_UNAVAILABLE;
   }
 
   @Override
@@ -104,16 +104,15 @@ public final class ReplaceClient implements Agent {
         && response.nonce() == transport.getBootId()
         && !isFinished()) {
       awaitingResponse = false;
-      boolean wasOutdated =
-          token != response.token() && response.verdict() == ReplaceVerdict.PENDING;
+      boolean wasOutdated = token != response.token() && response.result() == ReplaceResult.PENDING;
       token = response.token();
       if (wasOutdated && mayResend) {
         // Another command would use this token up within the retry interval.
         mayResend = false;
         sendToSequencers();
       }
-      if (verdict == null || response.verdict() != ReplaceVerdict.PENDING) {
-        verdict = response.verdict();
+      if (result == null || response.result() != ReplaceResult.PENDING) {
+        result = response.result();
       }
     }
   }

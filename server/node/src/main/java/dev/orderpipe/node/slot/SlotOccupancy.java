@@ -1,4 +1,4 @@
-package dev.orderpipe.node.slot;
+package dev.orderpipe.node.replicaIndex;
 
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.Environment;
@@ -6,10 +6,10 @@ import dev.orderpipe.io.Worker;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.protocol.slot.SlotDatagram;
-import dev.orderpipe.protocol.slot.SlotMessage;
-import dev.orderpipe.protocol.slot.SlotTable;
-import dev.orderpipe.protocol.slot.SlotTableFile;
+import dev.orderpipe.protocol.replicaIndex.SlotDatagram;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage;
+import dev.orderpipe.protocol.replicaIndex.SlotTable;
+import dev.orderpipe.protocol.replicaIndex.SlotTableFile;
 import dev.orderpipe.protocol.transport.SlotChannel;
 import dev.orderpipe.protocol.transport.Transport;
 import java.io.IOException;
@@ -50,7 +50,7 @@ public final class SlotOccupancy {
   /**
    * Makes the newer of the stored table and the transport's table that of both. Blocking.
    *
-   * @throws FencedException if the slot has another occupant
+   * @throws FencedException if the slot has another instance
    */
   public static SlotOccupancy open(
       long clusterId,

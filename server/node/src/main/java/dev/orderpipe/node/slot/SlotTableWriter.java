@@ -1,10 +1,10 @@
-package dev.orderpipe.node.slot;
+package dev.orderpipe.node.replicaIndex;
 
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.Worker;
-import dev.orderpipe.protocol.slot.SlotTable;
-import dev.orderpipe.protocol.slot.SlotTableFile;
+import dev.orderpipe.protocol.replicaIndex.SlotTable;
+import dev.orderpipe.protocol.replicaIndex.SlotTableFile;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -45,7 +45,9 @@ final class SlotTableWriter {
     worker.submit(new WriteJob(table, onDurable, onFailure));
   }
 
-  /** A class, because linking lambdas would stall all nodes of a partition at its first refill. */
+  /**
+   * A class, because linking lambdas would stall all nodes of a partition at its first replacement.
+   */
   private final class WriteJob implements Worker.Job {
     private final SlotTable table;
     private final Consumer<SlotTable> onDurable;

@@ -12,8 +12,8 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.partition.SplitPlan;
-import dev.orderpipe.protocol.slot.SlotTable;
-import dev.orderpipe.protocol.slot.SlotTableFile;
+import dev.orderpipe.protocol.replicaIndex.SlotTable;
+import dev.orderpipe.protocol.replicaIndex.SlotTableFile;
 import dev.orderpipe.protocol.transport.SlotChannel;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.replica.snapshot.CheckpointId;
@@ -37,16 +37,17 @@ public final class ChildSeeder {
   }
 
   private final SplitPlan plan;
-  private final int slot;
+  private final int replicaIndex;
   private final Transport parent;
   private final Transport child;
   private final Clock clock;
   private int attemptCount;
 
   /** Opens two sockets, which close with {@code environment}. */
-  public ChildSeeder(Environment environment, SplitLayout layout, int slot, KeySource nodeKey)
+  public ChildSeeder(
+      Environment environment, SplitLayout layout, int replicaIndex, KeySource nodeKey)
       throws IOException {
-    this.slot = slot;
+    this.replicaIndex = replicaIndex;
     clock = environment.getClock();
     plan = layout.pending();
     parent = openTransport(environment, layout.getNodeConfig(), plan.parent(), nodeKey);
@@ -62,11 +63,11 @@ public final class ChildSeeder {
   public void seedNodes(Disks disks, IntConsumer chunkListener) throws IOException {
     updateParentTable();
     for (int peer = 0; peer < NodeId.GROUP_SIZE; peer++) {
-      if (peer != slot && trySeedFromPeer(peer, disks)) {
+      if (peer != replicaIndex && trySeedFromPeer(peer, disks)) {
         return;
       }
     }
-    if (slot != 0) {
+    if (replicaIndex != 0) {
       throw new IOException("sequencer-1 of partition " + plan.child() + " does not run yet");
     }
     int donor = attemptCount++ % NodeId.GROUP_SIZE;

@@ -80,7 +80,7 @@ public record ClusterStatus(List<PartitionStatus> partitions, List<NodeSummary> 
     return nodes.stream().allMatch(node -> node.getState() == NodeState.ACTIVE);
   }
 
-  /** Returns the summary of the current occupant of {@code node}'s slot. */
+  /** Returns the summary of the current instance of {@code node}'s slot. */
   public NodeSummary getSummary(NodeConfig node) {
     return nodes.stream()
         .filter(summary -> summary.node().name().equals(node.name()))

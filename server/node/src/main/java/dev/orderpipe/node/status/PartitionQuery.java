@@ -11,7 +11,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.protocol.slot.SlotTable;
+import dev.orderpipe.protocol.replicaIndex.SlotTable;
 import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;
@@ -50,7 +50,7 @@ final class PartitionQuery implements MessageHandler {
   private final ReportContent content;
   private final long nonce;
   private boolean hasSentRequests;
-  private boolean hasNewOccupants;
+  private boolean hasNewInstances;
 
   PartitionQuery(Transport transport, List<NodeConfig> nodes, ReportContent content) {
     this.transport = transport;
@@ -66,7 +66,7 @@ final class PartitionQuery implements MessageHandler {
       transport.getSlotChannel().searchTable(nowNs);
     }
     hasSentRequests = true;
-    hasNewOccupants = false;
+    hasNewInstances = false;
     for (NodeConfig node : nodes) {
       if (!getAnswer(node.id()).isComplete()) {
         Outbox outbox = transport.getOutbox(node.id());
@@ -83,8 +83,8 @@ final class PartitionQuery implements MessageHandler {
   }
 
   /** Returns whether a newer slot table has arrived since the last requests. */
-  boolean hasNewOccupants() {
-    return hasNewOccupants;
+  boolean hasNewInstances() {
+    return hasNewInstances;
   }
 
   int receiveAnswers() {
@@ -154,7 +154,7 @@ final class PartitionQuery implements MessageHandler {
     }
   }
 
-  /** Discards the answers of replaced occupants. */
+  /** Discards the answers of replaced instances. */
   private void adoptTable(SlotTable table) {
     SlotChannel channel = transport.getSlotChannel();
     for (NodeId node : NodeId.ALL) {
@@ -165,7 +165,7 @@ final class PartitionQuery implements MessageHandler {
       }
     }
     channel.adoptTable(table);
-    hasNewOccupants = true;
+    hasNewInstances = true;
   }
 
   private Answer getAnswer(NodeId node) {

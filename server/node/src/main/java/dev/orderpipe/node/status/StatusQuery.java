@@ -59,7 +59,7 @@ public final class StatusQuery implements Agent {
     if (finished) {
       return workCount;
     }
-    queryNewOccupants(nowNs);
+    queryNewInstances(nowNs);
     boolean attemptExpired = workCount == 0 && nowNs >= nextAttemptNs;
     if (partitions.stream().allMatch(PartitionQuery::isComplete)
         || (attemptExpired && attemptCount == MAX_ATTEMPTS)) {
@@ -87,7 +87,7 @@ public final class StatusQuery implements Agent {
     return finished;
   }
 
-  /** Lists each slot's newest occupant. The nodes that were not asked are down. */
+  /** Lists each slot's newest instance. The nodes that were not asked are down. */
   public ClusterStatus getStatus() {
     ClusterConfig current = config;
     Map<NodeConfig, NodeReport> reports = new LinkedHashMap<>();
@@ -98,10 +98,10 @@ public final class StatusQuery implements Agent {
     return ClusterStatus.combineReports(current.getNodes(), reports);
   }
 
-  /** The attempts that went to a slot's old address do not count against its new occupant. */
-  private void queryNewOccupants(long nowNs) {
+  /** The attempts that went to a slot's old address do not count against its new instance. */
+  private void queryNewInstances(long nowNs) {
     for (PartitionQuery partition : partitions) {
-      if (partition.hasNewOccupants()) {
+      if (partition.hasNewInstances()) {
         partition.sendRequests(nowNs);
         attemptCount = 0;
       }

@@ -1,4 +1,4 @@
-package dev.orderpipe.node.slot;
+package dev.orderpipe.node.replicaIndex;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,12 +11,12 @@ import dev.orderpipe.protocol.auth.Primitives;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.Placement;
-import dev.orderpipe.protocol.slot.SlotCiphers;
-import dev.orderpipe.protocol.slot.SlotDatagram;
-import dev.orderpipe.protocol.slot.SlotMessage;
-import dev.orderpipe.protocol.slot.SlotMessage.HostRequest;
-import dev.orderpipe.protocol.slot.SlotMessage.HostResponse;
-import dev.orderpipe.protocol.slot.SlotTable;
+import dev.orderpipe.protocol.replicaIndex.SlotCiphers;
+import dev.orderpipe.protocol.replicaIndex.SlotDatagram;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.HostRequest;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.HostResponse;
+import dev.orderpipe.protocol.replicaIndex.SlotTable;
 import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;
@@ -46,7 +46,8 @@ class HostAgentTest {
 
   HostAgentTest() throws IOException {
     ClusterConfig config =
-        CONFIG.withRefill(CONFIG.refill().withSpares(List.of(SPARE), Duration.ofSeconds(40)));
+        CONFIG.withReplacementConfig(
+            CONFIG.replacement().withSpares(List.of(SPARE), Duration.ofSeconds(40)));
     SimulatedProcess supervisor = simulation.createProcess("supervisor");
     agent = new HostAgent(config, SPARE, MEMORY, key, supervisor, disk);
     agent.measureLoad(() -> 0.1, /* coreCount= */ 1);
@@ -65,7 +66,8 @@ class HostAgentTest {
     NodeId reply = NodeId.of(Role.REPLY, 0);
     agent.adoptTable(
         0,
-        SlotTable.INITIAL.withReplacement(reply, CONFIG.refill().getSlotAddress(SPARE, 0, reply)));
+        SlotTable.INITIAL.withReplacement(
+            reply, CONFIG.replacement().getSlotAddress(SPARE, 0, reply)));
     assertThat(requestRiskSlot(0)).isEqualTo(new HostResponse(NONCE, 1, true, true));
 
     simulation.runFor(Duration.ofSeconds(11));
@@ -102,7 +104,7 @@ class HostAgentTest {
     byte[] bytes =
         new SlotDatagram(0, SlotDatagram.NODES, 0, 0, request)
             .encode(CONFIG.clusterId(), CONFIG.getSiteId(), ciphers);
-    leader.send(CONFIG.refill().getSupervisorAddress(SPARE), bytes, 0, bytes.length);
+    leader.send(CONFIG.replacement().getSupervisorAddress(SPARE), bytes, 0, bytes.length);
     leader.flush();
     simulation.runFor(Duration.ofMillis(100));
     List<SlotDatagram> responses = new ArrayList<>();

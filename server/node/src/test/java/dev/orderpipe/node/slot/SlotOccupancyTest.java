@@ -1,4 +1,4 @@
-package dev.orderpipe.node.slot;
+package dev.orderpipe.node.replicaIndex;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,8 +9,8 @@ import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.config.Placement;
-import dev.orderpipe.protocol.slot.SlotTable;
-import dev.orderpipe.protocol.slot.SlotTableFile;
+import dev.orderpipe.protocol.replicaIndex.SlotTable;
+import dev.orderpipe.protocol.replicaIndex.SlotTableFile;
 import dev.orderpipe.protocol.transport.SlotChannel;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.simulatedio.ReadFailingDisk;

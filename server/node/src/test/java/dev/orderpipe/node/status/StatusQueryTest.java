@@ -8,7 +8,7 @@ import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.config.Placement;
-import dev.orderpipe.protocol.slot.SlotTable;
+import dev.orderpipe.protocol.replicaIndex.SlotTable;
 import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.simulatedio.SimulatedProcess;
@@ -44,11 +44,11 @@ class StatusQueryTest {
 
   private final Simulation simulation = new Simulation(1);
   private final Key nodeKey = Key.generate(simulation.createRandom());
-  private int occupantRequestCount;
+  private int instanceRequestCount;
 
   @Test
-  void givesAllAttemptsToAnOccupantThatIsFoundLate() throws IOException {
-    startNode(MOVED_NODE, NEW_ADDRESS, (_, _, _, _, _) -> occupantRequestCount++);
+  void givesAllAttemptsToAnInstanceThatIsFoundLate() throws IOException {
+    startNode(MOVED_NODE, NEW_ADDRESS, (_, _, _, _, _) -> instanceRequestCount++);
     SimulatedProcess peer = startNode(PEER, PEER.address(), (_, _, _, _, _) -> {});
     peer.pause();
     simulation.schedule(Duration.ofMillis(350), peer::resume);
@@ -65,7 +65,7 @@ class StatusQueryTest {
     operator.start(query);
 
     assertThat(simulation.runUntil(query::isFinished, Duration.ofSeconds(1))).isTrue();
-    assertThat(occupantRequestCount).as("one at once, and one per attempt").isEqualTo(6);
+    assertThat(instanceRequestCount).as("one at once, and one per attempt").isEqualTo(6);
   }
 
   private SimulatedProcess startNode(

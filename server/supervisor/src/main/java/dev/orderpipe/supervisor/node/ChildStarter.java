@@ -66,8 +66,8 @@ public final class ChildStarter {
    * four processes copies it for all. The caller holds the node's PID file, but not its data
    * directory.
    */
-  static void seedSlot(Cluster cluster, NodeConfig node) throws IOException {
-    String lockName = "seed-%d-%d.lock".formatted(node.partition(), node.id().slot());
+  static void seedReplicaIndex(Cluster cluster, NodeConfig node) throws IOException {
+    String lockName = "seed-%d-%d.lock".formatted(node.partition(), node.id().replicaIndex());
     try (Closeable _ = new SplitFiles(cluster.directory()).lockFile(lockName)) {
       new ChildStarter(cluster, node).runSeeder();
     }
@@ -83,7 +83,7 @@ public final class ChildStarter {
     String lastFailure = "";
     try (SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE)) {
       checkPending(layout);
-      ChildSeeder seeder = new ChildSeeder(environment, layout, node.id().slot(), key);
+      ChildSeeder seeder = new ChildSeeder(environment, layout, node.id().replicaIndex(), key);
       while (true) {
         try {
           seeder.seedNodes(
@@ -135,6 +135,6 @@ public final class ChildStarter {
     return cluster
         .directory()
         .getDataDirectory(
-            cluster.config().getNode(node.partition(), NodeId.of(role, node.id().slot())));
+            cluster.config().getNode(node.partition(), NodeId.of(role, node.id().replicaIndex())));
   }
 }

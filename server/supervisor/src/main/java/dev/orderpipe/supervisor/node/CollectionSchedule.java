@@ -10,15 +10,16 @@ import java.util.function.LongSupplier;
 
 /**
  * Starts a node's garbage collections. By itself ZGC lets gigabytes accumulate, and with a timer
- * all nodes collect at once. Here the nodes of a partition take turns by the wall clock, so the
+ * all nodes collect at once. Here the nodes of a partition alternate by the wall clock, so the
  * other two of a group hide the one that collects. A collection still slows the next call of every
- * compiled method, so a node that keeps its heap anyway skips turns. See journal/heap-commits.md.
+ * compiled method, so a node that keeps its heap anyway skips time slices. See
+ * journal/heap-commits.md.
  */
 final class CollectionSchedule {
-  private static final long TURN_MS = 5000;
+  private static final long TIME_SLICE_MS = 5000;
   private static final long SLOT_OFFSET_MS = 1000;
 
-  /** With a quarter of the live heap, the growth at which a replica collects out of turn. */
+  /** With a quarter of the live heap, the growth at which a replica collects early. */
   private static final long MAX_GROWTH_BYTES = 192 << 20;
 
   /** The growth below which a replica that keeps its heap does not collect. */
@@ -41,7 +42,7 @@ final class CollectionSchedule {
   private final Runnable reserveCommitter;
   private final long minGrowthBytes;
   private long liveBytes;
-  private long previousTurn;
+  private long previousTimeSlice;
 
   /** {@code collector} collects garbage, and returns the bytes that remain in use. */
   CollectionSchedule(
@@ -53,9 +54,10 @@ final class CollectionSchedule {
   }
 
   /**
-   * Checks the heap at least once per turn. The heaps of a group grow together, so its slots check
-   * at different times, which separates their collections out of turn. {@code ringBytes} does not
-   * count as growth, because the memory budget covers it and none of it is garbage.
+   * Checks the heap at least once per time slice. The heaps of a group grow together, so its
+   * replica indexes check at different times, which separates their collections early. {@code
+   * ringBytes} does not count as growth, because the memory budget covers it and none of it is
+   * garbage.
    */
   static void start(
       NodeId node, TuningProfile profile, long memoryBytesPerNode, LongSupplier ringBytes) {
@@ -69,8 +71,8 @@ final class CollectionSchedule {
             hasSpareMemory && !isSequencer ? RelocationReserve::commitReserve : () -> {},
             () -> collectGarbage() - ringBytes.getAsLong(),
             defers ? minGrowthBytes : 0);
-    long offsetMs = (node.slot() + 1) * SLOT_OFFSET_MS;
-    long intervalMs = isSequencer ? SEQUENCER_CHECK_INTERVAL_MS : TURN_MS;
+    long offsetMs = (node.replicaIndex() + 1) * SLOT_OFFSET_MS;
+    long intervalMs = isSequencer ? SEQUENCER_CHECK_INTERVAL_MS : TIME_SLICE_MS;
     long delayMs = Math.floorMod(offsetMs - System.currentTimeMillis(), intervalMs);
     var _ =
         Executors.newSingleThreadScheduledExecutor(
@@ -86,16 +88,17 @@ final class CollectionSchedule {
 
   /** The used size counts whole pages of up to 32 MiB, so it does not show a smaller growth. */
   void collectIfDue(long epochMs, long usedBytes) {
-    long turn = epochMs / TURN_MS;
-    // After a pause of the process, the executor makes all missed calls in one turn.
-    boolean isOwnTurn = turn != previousTurn && turn % NodeId.COUNT == node.index();
-    previousTurn = turn;
+    long timeSlice = epochMs / TIME_SLICE_MS;
+    // After a pause of the process, the executor makes all missed calls in one time slice.
+    boolean isOwnTimeSlice =
+        timeSlice != previousTimeSlice && timeSlice % NodeId.COUNT == node.index();
+    previousTimeSlice = timeSlice;
     long growthBytes = Math.max(0, usedBytes - liveBytes);
     long maxGrowthBytes =
         node.role() == Role.SEQUENCER
             ? SEQUENCER_MAX_GROWTH_BYTES
             : MAX_GROWTH_BYTES + liveBytes / 4;
-    if (growthBytes >= minGrowthBytes && (isOwnTurn || growthBytes >= maxGrowthBytes)) {
+    if (growthBytes >= minGrowthBytes && (isOwnTimeSlice || growthBytes >= maxGrowthBytes)) {
       if (growthBytes >= MIN_GROWTH_FOR_RESERVE_BYTES) {
         reserveCommitter.run();
       }

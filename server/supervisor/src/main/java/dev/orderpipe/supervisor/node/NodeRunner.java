@@ -9,7 +9,7 @@ import dev.orderpipe.node.NodeIdentity;
 import dev.orderpipe.node.NodeSettings;
 import dev.orderpipe.node.memory.BudgetMonitor;
 import dev.orderpipe.node.memory.MemoryBudget;
-import dev.orderpipe.node.slot.FencedException;
+import dev.orderpipe.node.replicaIndex.FencedException;
 import dev.orderpipe.node.status.SummaryMetrics;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.UnsupportedVersionException;
@@ -78,7 +78,7 @@ public final class NodeRunner {
       Ports.checkBindable(node.name(), node.address());
       startLogging(mode);
       if (cluster.config().isPendingChild(node.partition())) {
-        ChildStarter.seedSlot(cluster, node);
+        ChildStarter.seedReplicaIndex(cluster, node);
       }
       NodeIdentity identity = createIdentity(key);
       try (NodeStorage storage = cluster.openStorage(node);

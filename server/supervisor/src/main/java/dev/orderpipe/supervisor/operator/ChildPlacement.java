@@ -43,7 +43,7 @@ public record ChildPlacement(
     ChildSite local =
         basePort == null
             ? findFreePorts(
-                parentSite.id(), localHosts, config.refill().supervisorPort(), child, used)
+                parentSite.id(), localHosts, config.replacement().supervisorPort(), child, used)
             : new ChildSite(parentSite.id(), localHosts, basePort);
     if (!isFree(local, used)) {
       throw new IllegalArgumentException(
@@ -66,7 +66,7 @@ public record ChildPlacement(
       String option, List<InetAddress> named, Site parent) {
     List<InetAddress> parentHosts =
         IntStream.range(0, NodeId.GROUP_SIZE)
-            .mapToObj(slot -> parent.getSequencerAddress(slot).getAddress())
+            .mapToObj(replicaIndex -> parent.getSequencerAddress(replicaIndex).getAddress())
             .toList();
     if (named.isEmpty()) {
       return parentHosts;

@@ -2,8 +2,8 @@ package dev.orderpipe.supervisor.storage;
 
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
+import dev.orderpipe.recorder.store.AuditFile;
 import dev.orderpipe.recorder.store.CopyInProgressException;
-import dev.orderpipe.recorder.store.RecordFile;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
@@ -26,7 +26,7 @@ public final class ArchivingDisk implements Disk {
   /** A copy normally takes 0.5 s. After this time it counts as failing, but continues. */
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(30);
 
-  /** The deleting thread also refills and verifies the record, in steps of this length. */
+  /** The deleting thread also backfills and verifies the record, in steps of this length. */
   private static final Duration MAX_WAIT = Duration.ofMillis(20);
 
   /** A repair can change or replace a file during its copy. */
@@ -67,7 +67,7 @@ public final class ArchivingDisk implements Disk {
   @Override
   public void delete(String name) throws IOException {
     Path file = directory.resolve(name);
-    if (RecordFile.isRecordFile(name) && Files.exists(file)) {
+    if (AuditFile.isRecordFile(name) && Files.exists(file)) {
       archiveFile(file);
     }
     delegate.delete(name);

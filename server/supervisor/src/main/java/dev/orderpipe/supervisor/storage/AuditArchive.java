@@ -3,7 +3,7 @@ package dev.orderpipe.supervisor.storage;
 import dev.orderpipe.io.system.disk.Directories;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.recorder.store.RecordFile;
+import dev.orderpipe.recorder.store.AuditFile;
 import dev.orderpipe.supervisor.support.Polling;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -38,7 +38,7 @@ public record AuditArchive(Path root, String nodeName) {
 
   /**
    * Returns when a copy of {@code file} is durable. The copy's name includes its length, because a
-   * refilled record can have another file that starts at the same sequence number, and {@code
+   * backfilled record can have another file that starts at the same sequence number, and {@code
    * clusterId}, because so can a restored cluster.
    */
   void addFile(Path file, long clusterId) throws IOException {
@@ -60,12 +60,12 @@ public record AuditArchive(Path root, String nodeName) {
     String name =
         String.valueOf(file.getFileName())
             .replace(
-                RecordFile.SUFFIX,
+                AuditFile.SUFFIX,
                 "-"
                     + Files.size(file)
                     + "-"
                     + HexFormat.of().toHexDigits(clusterId)
-                    + RecordFile.SUFFIX);
+                    + AuditFile.SUFFIX);
     Files.move(partialCopy, getDirectory().resolve(name), StandardCopyOption.ATOMIC_MOVE);
     Directories.syncPath(getDirectory());
   }

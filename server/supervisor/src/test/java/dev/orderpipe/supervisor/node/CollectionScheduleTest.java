@@ -16,16 +16,16 @@ class CollectionScheduleTest {
       NodeId.ALL.stream().map(node -> createSchedule(node, 0)).toList();
 
   @Test
-  void collectsOnOneNodePerTurnAndOnEveryNodeOncePerMinute() {
-    for (int turn = 0; turn < NodeId.COUNT; turn++) {
-      long epochMs = 62_500 + turn * 5000L;
+  void collectsOnOneNodePerTimeSliceAndOnEveryNodeOncePerMinute() {
+    for (int timeSlice = 0; timeSlice < NodeId.COUNT; timeSlice++) {
+      long epochMs = 62_500 + timeSlice * 5000L;
       schedules.forEach(schedule -> schedule.collectIfDue(epochMs, 0));
-      assertThat(collectingNodes).isEqualTo(NodeId.ALL.subList(0, turn + 1));
+      assertThat(collectingNodes).isEqualTo(NodeId.ALL.subList(0, timeSlice + 1));
     }
   }
 
   @Test
-  void collectsOnceIfSeveralCallsFallInOneTurn() {
+  void collectsOnceIfSeveralCallsFallInOneTimeSlice() {
     schedules.getFirst().collectIfDue(62_500, 0);
     schedules.getFirst().collectIfDue(62_501, 0);
 
@@ -33,7 +33,7 @@ class CollectionScheduleTest {
   }
 
   @Test
-  void sequencerCollectsOutOfTurnAfterAGrowthOf48Mib() {
+  void sequencerCollectsEarlyAfterAGrowthOf48Mib() {
     CollectionSchedule schedule = schedules.getFirst();
     schedule.collectIfDue(62_500, 0);
 
@@ -45,7 +45,7 @@ class CollectionScheduleTest {
   }
 
   @Test
-  void collectsOutOfTurnAfterAGrowthOf192MibAndAQuarterOfTheLiveHeap() {
+  void collectsEarlyAfterAGrowthOf192MibAndAQuarterOfTheLiveHeap() {
     CollectionSchedule schedule = schedules.getLast();
     schedule.collectIfDue(57_500, 0);
 
@@ -69,7 +69,7 @@ class CollectionScheduleTest {
   }
 
   @Test
-  void collectsNeitherInNorOutOfTurnBelowTheMinimumGrowth() {
+  void neverCollectsBelowTheMinimumGrowth() {
     CollectionSchedule schedule = createSchedule(NodeId.ALL.getFirst(), 384 << 20);
     schedule.collectIfDue(62_500, 383 << 20);
     schedule.collectIfDue(67_500, 383 << 20);

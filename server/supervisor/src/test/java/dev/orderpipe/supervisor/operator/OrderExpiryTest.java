@@ -2,7 +2,7 @@ package dev.orderpipe.supervisor.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.orderpipe.supervisor.operator.OrderExpiry.Action;
+import dev.orderpipe.supervisor.operator.ExpiryProcedure.Action;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -22,13 +22,13 @@ class OrderExpiryTest {
     "PT12H, EXPIRE"
   })
   void selectsTheActionByTheAgeOfTheLastExpiry(Duration age, Action expected) {
-    assertThat(OrderExpiry.selectAction(LAST_EXPIRY_TIME, LAST_EXPIRY_TIME.plus(age)))
+    assertThat(ExpiryProcedure.selectAction(LAST_EXPIRY_TIME, LAST_EXPIRY_TIME.plus(age)))
         .isEqualTo(expected);
   }
 
   @Test
   void onlyTheFirstExpiryNeedsNoClusterTime() {
-    assertThat(OrderExpiry.selectAction(null, null)).isEqualTo(Action.EXPIRE);
-    assertThat(OrderExpiry.selectAction(LAST_EXPIRY_TIME, null)).isEqualTo(Action.NEEDS_FORCE);
+    assertThat(ExpiryProcedure.selectAction(null, null)).isEqualTo(Action.EXPIRE);
+    assertThat(ExpiryProcedure.selectAction(LAST_EXPIRY_TIME, null)).isEqualTo(Action.NEEDS_FORCE);
   }
 }

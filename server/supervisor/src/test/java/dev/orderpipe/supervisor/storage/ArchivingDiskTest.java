@@ -76,7 +76,7 @@ class ArchivingDiskTest {
     Files.newInputStream(pipe).close(); // Ends the copying thread.
   }
 
-  /** The deleting thread also refills the record. */
+  /** The deleting thread also backfills the record. */
   @Test
   void doesNotWaitForABlockedArchive() throws Exception {
     Path pipe = blockArchive();

@@ -103,7 +103,7 @@ public final class LoadRun {
             DecisionLookup.NONE);
     try (ExecutorService valueThread = createThread("values");
         ExecutorService modelThread = createThread("model");
-        RunOperator operator = new RunOperator(directory, plan.timeout(), state)) {
+        LoadOperator operator = new LoadOperator(directory, plan.timeout(), state)) {
       load.useExecutors(valueThread, modelThread);
       checkPreconditions(load, operator);
       connectGateways();
@@ -160,7 +160,7 @@ public final class LoadRun {
   }
 
   /** Fails for what would otherwise end the run after it has fenced a gateway. */
-  private void checkPreconditions(CheckedLoad load, RunOperator operator) throws IOException {
+  private void checkPreconditions(CheckedLoad load, LoadOperator operator) throws IOException {
     if (commonStartTime != null) {
       toMonotonicNs(commonStartTime);
     }
@@ -193,7 +193,7 @@ public final class LoadRun {
     }
   }
 
-  private void sendAndCheck(CheckedLoad load, CalendarObserver calendars, RunOperator operator)
+  private void sendAndCheck(CheckedLoad load, CalendarObserver calendars, LoadOperator operator)
       throws IOException {
     long measurementStartNs = startSenders() + TimeUnit.SECONDS.toNanos(plan.warmUpSeconds());
     measurementStartTime = Instant.now().plusNanos(measurementStartNs - clock.getMonotonicNs());

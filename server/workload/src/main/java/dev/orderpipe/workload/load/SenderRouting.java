@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * Tells each sender thread which requests belong to its gateways. The senders take turns to
- * evaluate a chunk of requests ahead of time, and publish one bit mask per sender. A sender that
- * finds no mask evaluates the chunk itself, so none waits for another.
+ * Tells each sender thread which requests belong to its gateways. The senders alternately evaluate
+ * a chunk of requests ahead of time, and publish one bit mask per sender. A sender that finds no
+ * mask evaluates the chunk itself, so none waits for another.
  */
 final class SenderRouting {
   /** The remaining bits of a mask's word identify the chunk's pass through the ring. */

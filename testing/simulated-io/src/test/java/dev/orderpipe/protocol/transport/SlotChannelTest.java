@@ -10,12 +10,12 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.PeerKeys;
 import dev.orderpipe.protocol.auth.Primitives;
 import dev.orderpipe.protocol.auth.Principals;
-import dev.orderpipe.protocol.slot.SlotCiphers;
-import dev.orderpipe.protocol.slot.SlotDatagram;
-import dev.orderpipe.protocol.slot.SlotMessage;
-import dev.orderpipe.protocol.slot.SlotMessage.ReplaceRequest;
-import dev.orderpipe.protocol.slot.SlotMessage.TableUpdate;
-import dev.orderpipe.protocol.slot.SlotTable;
+import dev.orderpipe.protocol.replicaIndex.SlotCiphers;
+import dev.orderpipe.protocol.replicaIndex.SlotDatagram;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.ReplaceRequest;
+import dev.orderpipe.protocol.replicaIndex.SlotMessage.TableUpdate;
+import dev.orderpipe.protocol.replicaIndex.SlotTable;
 import dev.orderpipe.simulatedio.Simulation;
 import java.net.InetAddress;
 import java.util.ArrayList;
@@ -37,32 +37,32 @@ class SlotChannelTest {
   private final SlotChannel channel = risk.transport.getSlotChannel();
 
   @Test
-  void sendsToTheNewOccupantAndAcceptsItsMessages() {
-    TestEndpoint occupant = new TestEndpoint(simulation, ORDER);
-    occupant.transport.getSlotChannel().adoptTable(TABLE);
+  void sendsToTheNewInstanceAndAcceptsItsMessages() {
+    TestEndpoint instance = new TestEndpoint(simulation, ORDER);
+    instance.transport.getSlotChannel().adoptTable(TABLE);
     channel.adoptTable(TABLE);
     channel.adoptTable(SlotTable.INITIAL);
     risk.createDatagram(ORDER, TYPE);
     assertThat(risk.socket.targets).containsExactly(createAddress(50));
-    assertThat(risk.receive(occupant.createDatagram(RISK, TYPE))).hasSize(1);
+    assertThat(risk.receive(instance.createDatagram(RISK, TYPE))).hasSize(1);
   }
 
   @Test
-  void fencesTheOldOccupantAndSendsItTheTable() {
-    TestEndpoint oldOccupant = new TestEndpoint(simulation, ORDER);
+  void fencesTheOldInstanceAndSendsItTheTable() {
+    TestEndpoint oldInstance = new TestEndpoint(simulation, ORDER);
     channel.adoptTable(TABLE);
-    assertThat(risk.receive(oldOccupant.createDatagram(RISK, TYPE))).isEmpty();
-    oldOccupant.receive(risk.flushDatagrams());
-    assertThat(oldOccupant.transport.getSlotChannel().getTable()).isEqualTo(TABLE);
+    assertThat(risk.receive(oldInstance.createDatagram(RISK, TYPE))).isEmpty();
+    oldInstance.receive(risk.flushDatagrams());
+    assertThat(oldInstance.transport.getSlotChannel().getTable()).isEqualTo(TABLE);
   }
 
   @Test
   void requestsTheTableOfANewerSender() {
-    TestEndpoint occupant = new TestEndpoint(simulation, ORDER);
-    occupant.transport.getSlotChannel().adoptTable(TABLE);
-    risk.receive(occupant.createDatagram(RISK, TYPE));
-    occupant.receive(risk.flushDatagrams());
-    risk.receive(occupant.flushDatagrams());
+    TestEndpoint instance = new TestEndpoint(simulation, ORDER);
+    instance.transport.getSlotChannel().adoptTable(TABLE);
+    risk.receive(instance.createDatagram(RISK, TYPE));
+    instance.receive(risk.flushDatagrams());
+    risk.receive(instance.flushDatagrams());
     assertThat(channel.getTable()).isEqualTo(TABLE);
   }
 

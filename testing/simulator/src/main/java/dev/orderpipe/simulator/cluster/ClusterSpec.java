@@ -11,7 +11,7 @@ import dev.orderpipe.protocol.config.EndOfDaySchedule;
 import dev.orderpipe.protocol.config.FailureDomains;
 import dev.orderpipe.protocol.config.Host;
 import dev.orderpipe.protocol.config.Placement;
-import dev.orderpipe.protocol.config.RefillConfig;
+import dev.orderpipe.protocol.config.ReplacementConfig;
 import dev.orderpipe.protocol.config.ResourceLimits;
 import dev.orderpipe.replica.ReplicaSettings;
 import dev.orderpipe.replica.snapshot.TransferSettings;
@@ -169,20 +169,23 @@ public record ClusterSpec(
         settings.profile());
   }
 
-  public ClusterSpec withSpares(int spareCount, Duration refillDelay) {
+  public ClusterSpec withSpares(int spareCount, Duration replacementDelay) {
     List<InetAddress> spares =
         createHosts(config.getHosts().size(), spareCount).stream().map(Host::address).toList();
-    return withRefill(config.refill().withSpares(spares, refillDelay));
+    return withReplacementConfig(config.replacement().withSpares(spares, replacementDelay));
   }
 
   /** Puts the machines, spares included, into three failure domains. */
   public ClusterSpec withDomains() {
-    return withRefill(
-        config.refill().withDomains(FailureDomains.of(createHosts(0, config.getHosts().size()))));
+    return withReplacementConfig(
+        config
+            .replacement()
+            .withDomains(FailureDomains.of(createHosts(0, config.getHosts().size()))));
   }
 
-  private ClusterSpec withRefill(RefillConfig refill) {
-    return new ClusterSpec(config.withRefill(refill), settingsByPartition, undatedIdCapacity);
+  private ClusterSpec withReplacementConfig(ReplacementConfig replacement) {
+    return new ClusterSpec(
+        config.withReplacementConfig(replacement), settingsByPartition, undatedIdCapacity);
   }
 
   private static ClusterConfig createConfig(

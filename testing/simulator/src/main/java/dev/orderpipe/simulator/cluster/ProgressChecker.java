@@ -61,8 +61,8 @@ public final class ProgressChecker {
     cluster.stopOtherClients();
     awaitFullMembership();
     awaitCondition(
-        "every replaced occupant has stopped",
-        () -> cluster.getOldOccupants().stream().allMatch(SimulatedNode::isFenced),
+        "every replaced instance has stopped",
+        () -> cluster.getOldInstances().stream().allMatch(SimulatedNode::isFenced),
         SERVICE_TIMEOUT);
     if (cluster.getCheckers().stream()
         .anyMatch(

@@ -45,7 +45,7 @@ public final class SimulatedCluster {
 
   private final EventCounts counts = new EventCounts();
   private final Map<String, SimulatedNode> nodesByName = new TreeMap<>();
-  private final List<SimulatedNode> oldOccupants = new ArrayList<>();
+  private final List<SimulatedNode> oldInstances = new ArrayList<>();
   private final List<SimulatedHost> hosts = new ArrayList<>();
   private final ClusterSpec spec;
   private final Simulation simulation;
@@ -193,13 +193,13 @@ public final class SimulatedCluster {
     return loadProcess;
   }
 
-  /** Returns the newest occupant of each slot that has been started. */
+  /** Returns the newest instance of each slot that has been started. */
   public List<SimulatedNode> getNodes() {
     return List.copyOf(nodesByName.values());
   }
 
-  public List<SimulatedNode> getOldOccupants() {
-    return List.copyOf(oldOccupants);
+  public List<SimulatedNode> getOldInstances() {
+    return List.copyOf(oldInstances);
   }
 
   /** Returns all machines, spares included. */
@@ -216,7 +216,7 @@ public final class SimulatedCluster {
 
   public List<SimulatedHost> getSpares() {
     return hosts.stream()
-        .filter(host -> config.refill().spares().contains(host.getAddress()))
+        .filter(host -> config.replacement().spares().contains(host.getAddress()))
         .toList();
   }
 
@@ -231,9 +231,9 @@ public final class SimulatedCluster {
   }
 
   /** Returns the nodes that share a machine in a cluster of three machines. */
-  public List<SimulatedNode> getMachine(int slot) {
+  public List<SimulatedNode> getMachine(int replicaIndex) {
     return nodesByName.values().stream()
-        .filter(node -> node.getConfig().id().slot() == slot)
+        .filter(node -> node.getConfig().id().replicaIndex() == replicaIndex)
         .toList();
   }
 
@@ -283,17 +283,17 @@ public final class SimulatedCluster {
               spec.getSettings(partition, node.id().role()),
               checkers.get(partition),
               counts);
-      nodesByName.merge(node.name(), created, this::selectNewerOccupant);
+      nodesByName.merge(node.name(), created, this::selectNewerInstance);
       return created;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** A supervisor that was down may start an occupant that has already been replaced again. */
-  private SimulatedNode selectNewerOccupant(SimulatedNode first, SimulatedNode second) {
+  /** A supervisor that was down may start an instance that has already been replaced again. */
+  private SimulatedNode selectNewerInstance(SimulatedNode first, SimulatedNode second) {
     boolean firstIsNewer = first.getConfig().generation() > second.getConfig().generation();
-    oldOccupants.add(firstIsNewer ? second : first);
+    oldInstances.add(firstIsNewer ? second : first);
     return firstIsNewer ? first : second;
   }
 }

@@ -1,7 +1,7 @@
 package dev.orderpipe.simulator.cluster;
 
 import dev.orderpipe.io.Agent;
-import dev.orderpipe.node.slot.HostAgent;
+import dev.orderpipe.node.replicaIndex.HostAgent;
 import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
@@ -127,7 +127,7 @@ public final class SimulatedHost {
     return nodes.computeIfAbsent(node, this::createNode);
   }
 
-  /** Like the real supervisor, this kills an earlier occupant that still holds the port. */
+  /** Like the real supervisor, this kills an earlier instance that still holds the port. */
   private SimulatedNode createNode(NodeConfig node) {
     nodes.values().stream()
         .filter(earlier -> earlier.getConfig().address().equals(node.address()))

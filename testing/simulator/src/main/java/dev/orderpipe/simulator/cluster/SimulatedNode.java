@@ -5,7 +5,7 @@ import dev.orderpipe.node.NodeDisks;
 import dev.orderpipe.node.NodeHooks;
 import dev.orderpipe.node.NodeIdentity;
 import dev.orderpipe.node.NodeSettings;
-import dev.orderpipe.node.slot.FencedException;
+import dev.orderpipe.node.replicaIndex.FencedException;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One occupant of a slot: its disks, and the production {@link Node} that runs on them. */
+/** One instance of a slot: its disks, and the production {@link Node} that runs on them. */
 public final class SimulatedNode {
   private static final Logger LOG = LoggerFactory.getLogger(SimulatedNode.class);
   private static final Duration SUPERVISOR_DELAY = Duration.ofMillis(200);
@@ -134,12 +134,12 @@ public final class SimulatedNode {
     return node != null && process.isAlive() ? Optional.of(node.getStatus()) : Optional.empty();
   }
 
-  /** Returns whether a committed entry has given the slot to another occupant. */
+  /** Returns whether a committed entry has given the slot to another instance. */
   public boolean isReplaced() {
     return hooks.log().getGeneration(getConfig().id()) > getConfig().generation();
   }
 
-  /** Returns whether this occupant has learned that it is replaced, and has stopped permanently. */
+  /** Returns whether this instance has learned that it is replaced, and has stopped permanently. */
   public boolean isFenced() {
     return fenced;
   }
@@ -232,7 +232,7 @@ public final class SimulatedNode {
     }
     if (failure instanceof FencedException && isReplaced()) {
       LOG.info("Stopped: {}", failure.getMessage());
-      counts.countEvent("simulator_fenced_occupants_total");
+      counts.countEvent("simulator_fenced_instances_total");
       retire();
       return;
     }

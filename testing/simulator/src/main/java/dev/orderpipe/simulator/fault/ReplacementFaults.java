@@ -1,6 +1,6 @@
 package dev.orderpipe.simulator.fault;
 
-import dev.orderpipe.protocol.slot.SlotDatagram;
+import dev.orderpipe.protocol.replicaIndex.SlotDatagram;
 import dev.orderpipe.simulatedio.SimulatedNetwork;
 import dev.orderpipe.simulator.cluster.Draws;
 import dev.orderpipe.simulator.cluster.SimulatedCluster;
@@ -10,7 +10,7 @@ import dev.orderpipe.simulator.cluster.SimulatedReplaceCommand;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** Replacements by command, machines that stay dead, and the return of replaced occupants. */
+/** Replacements by command, machines that stay dead, and the return of replaced instances. */
 record ReplacementFaults(SimulatedCluster cluster, TargetSelector targets, RandomGenerator random) {
   Fault requestReplacement() {
     return requestReplacement(targets.drawNode());
@@ -39,7 +39,7 @@ record ReplacementFaults(SimulatedCluster cluster, TargetSelector targets, Rando
         node,
         () -> {
           endCommand.run();
-          if (!cluster.getOldOccupants().contains(node)) {
+          if (!cluster.getOldInstances().contains(node)) {
             reconnectNode(node);
           }
         });
@@ -59,9 +59,9 @@ record ReplacementFaults(SimulatedCluster cluster, TargetSelector targets, Rando
     return new Fault(name, () -> network.setFilter((_, _, _) -> true));
   }
 
-  Fault returnOldOccupant() {
+  Fault returnOldInstance() {
     List<SimulatedNode> nodes =
-        cluster.getOldOccupants().stream()
+        cluster.getOldInstances().stream()
             .filter(node -> !node.isFenced() && random.nextBoolean())
             .toList();
     nodes.forEach(this::reconnectNode);

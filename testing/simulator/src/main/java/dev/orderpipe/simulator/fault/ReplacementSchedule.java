@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * Replaces slots among other faults, and then lets the old occupants return among other faults. A
- * new occupant is its group's one faulty disk, so only the second phase damages disks. Its old
+ * Replaces slots among other faults, and then lets the old instances return among other faults. A
+ * new instance is its group's one faulty disk, so only the second phase damages disks. Its old
  * disks may predate the replacements.
  */
 public final class ReplacementSchedule {
@@ -33,13 +33,13 @@ public final class ReplacementSchedule {
     ReplacementFaults faults =
         new ReplacementFaults(cluster, new TargetSelector(cluster, focus, random), random);
     replaceSlots(faults, catalog);
-    awaitNewOccupants(cluster);
+    awaitNewInstances(cluster);
 
     List<FaultKind> kinds = FaultSchedules.drawSubset(catalog.listFailoverKinds(), 3, random);
-    kinds.add(new FaultKind("old_occupant_return", faults::returnOldOccupant));
+    kinds.add(new FaultKind("old_instance_return", faults::returnOldInstance));
     kinds.add(new FaultKind("lost_slot_datagram", faults::dropSlotDatagrams));
     FaultSchedules.injectAtRandomTimes(cluster, kinds, PHASE_DURATION, () -> {});
-    cluster.getOldOccupants().forEach(faults::reconnectNode);
+    cluster.getOldInstances().forEach(faults::reconnectNode);
     awaitCaughtUp(cluster);
     cluster.getHosts().forEach(SimulatedHost::startIfDown);
   }
@@ -96,7 +96,7 @@ public final class ReplacementSchedule {
   }
 
   /** Returns with all supervisors down, so that no further replacement can begin. */
-  private static void awaitNewOccupants(SimulatedCluster cluster) {
+  private static void awaitNewInstances(SimulatedCluster cluster) {
     do {
       cluster.getHosts().forEach(SimulatedHost::startSupervisor);
       awaitCaughtUp(cluster);
@@ -108,7 +108,7 @@ public final class ReplacementSchedule {
   private static void awaitCaughtUp(SimulatedCluster cluster) {
     new ProgressChecker(cluster)
         .awaitCondition(
-            "every slot's occupant has caught up", () -> isCaughtUp(cluster), CATCH_UP_TIMEOUT);
+            "every slot's instance has caught up", () -> isCaughtUp(cluster), CATCH_UP_TIMEOUT);
   }
 
   private static boolean isCaughtUp(SimulatedCluster cluster) {

@@ -13,7 +13,8 @@ import java.util.random.RandomGenerator;
 record SlowMachineFaults(SimulatedCluster cluster, TargetSelector targets, RandomGenerator random) {
   /** Adds either a constant delay or jitter. */
   Fault delayDatagrams() {
-    List<SimulatedNode> machine = cluster.getMachine(targets.drawNode().getConfig().id().slot());
+    List<SimulatedNode> machine =
+        cluster.getMachine(targets.drawNode().getConfig().id().replicaIndex());
     Duration maxDelay = Duration.ofMillis(Draws.drawLogUniform(random, 2, 100));
     Duration minDelay = random.nextBoolean() ? maxDelay : Duration.ZERO;
     setOutboundDelay(machine, minDelay, maxDelay);

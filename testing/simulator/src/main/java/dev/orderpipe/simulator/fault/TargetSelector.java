@@ -58,7 +58,7 @@ final class TargetSelector {
     SimulatedNode node = drawNode();
     return switch (random.nextInt(12)) {
       case 0 -> cluster.getNodes();
-      case 1 -> cluster.getMachine(node.getConfig().id().slot());
+      case 1 -> cluster.getMachine(node.getConfig().id().replicaIndex());
       case 2 -> cluster.getGroup(node);
       case 3 -> getPeers(node);
       default -> List.of(node);

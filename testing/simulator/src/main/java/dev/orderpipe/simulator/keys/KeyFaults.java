@@ -104,10 +104,12 @@ public final class KeyFaults {
 
   /** Cuts a process off from all machines of the primary, or from one. */
   private Runnable cutLinks(String name) {
-    int slot = random.nextInt(NodeId.GROUP_SIZE + 1);
+    int replicaIndex = random.nextInt(NodeId.GROUP_SIZE + 1);
     List<String> names =
         primary.stream()
-            .filter(target -> slot == NodeId.GROUP_SIZE || target.id().slot() == slot)
+            .filter(
+                target ->
+                    replicaIndex == NodeId.GROUP_SIZE || target.id().replicaIndex() == replicaIndex)
             .map(Target::name)
             .toList();
     siteFaults.setLossBothWays(List.of(name), names, 1);

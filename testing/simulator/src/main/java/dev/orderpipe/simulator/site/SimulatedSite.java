@@ -16,7 +16,7 @@ import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.PartitionConfig;
 import dev.orderpipe.protocol.config.Placement;
-import dev.orderpipe.protocol.config.RefillConfig;
+import dev.orderpipe.protocol.config.ReplacementConfig;
 import dev.orderpipe.protocol.transport.BulkTransport;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.replica.snapshot.CheckpointId;
@@ -100,7 +100,7 @@ public record SimulatedSite(ClusterConfig config, List<SiteNode> nodes) {
     List<PartitionConfig> partitions =
         Placement.placeNodes(hosts, BASE_PORT, /* partitionCount= */ 1);
     return primary.withSite(
-        /* newSite= */ 100L * siteNumber, partitions, RefillConfig.createDefault(partitions));
+        /* newSite= */ 100L * siteNumber, partitions, ReplacementConfig.createDefault(partitions));
   }
 
   /**
@@ -140,9 +140,9 @@ public record SimulatedSite(ClusterConfig config, List<SiteNode> nodes) {
     }
   }
 
-  private void copyCheckpoint(BulkTransport transport, int slot) throws IOException {
+  private void copyCheckpoint(BulkTransport transport, int replicaIndex) throws IOException {
     RestorePoint point =
-        RestorePointServer.fetchAnswer(transport, NodeId.of(Role.SEQUENCER, slot)).point();
+        RestorePointServer.fetchAnswer(transport, NodeId.of(Role.SEQUENCER, replicaIndex)).point();
     if (point == null || point.getSiteMap().standby().id() != config.getSiteId()) {
       throw new IOException("no stable checkpoint follows the standby's registration");
     }
@@ -163,7 +163,7 @@ public record SimulatedSite(ClusterConfig config, List<SiteNode> nodes) {
                 stage -> digests[stage]);
         SnapshotCopies.fetchSnapshot(
             transport,
-            NodeId.of(role, slot),
+            NodeId.of(role, replicaIndex),
             checkpoint,
             new SnapshotStore(node.getDataDisk()),
             _ -> {});

@@ -149,7 +149,7 @@ public final class SiteFaults {
                     switch (kind) {
                       case LEADER_CRASH, LEADER_PAUSE -> target.isLeader().getAsBoolean();
                       case NODE_CRASH, DISK_LOSS -> target.id().equals(drawn);
-                      case MACHINE_POWER_LOSS -> target.id().slot() == drawn.slot();
+                      case MACHINE_POWER_LOSS -> target.id().replicaIndex() == drawn.replicaIndex();
                       case STAGE_CRASH -> target.id().role() == drawn.role();
                       default -> true;
                     })

@@ -57,8 +57,8 @@ final class SimulatedChild {
             layout.getNodeConfig(),
             layout.pending().child(),
             hooks);
-    for (int slot = 0; slot < NodeId.GROUP_SIZE; slot++) {
-      scheduleSeed(slot, null);
+    for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
+      scheduleSeed(replicaIndex, null);
     }
   }
 
@@ -79,27 +79,31 @@ final class SimulatedChild {
   }
 
   /** {@code running} is null unless the process of the previous attempt is still alive. */
-  private void scheduleSeed(int slot, @Nullable Seeding running) {
+  private void scheduleSeed(int replicaIndex, @Nullable Seeding running) {
     simulation.schedule(
         Duration.ofMillis(random.nextInt(1, MAX_SEED_DELAY_MS)),
-        () -> seedSlot(slot, running == null ? startSeeding(slot) : running));
+        () ->
+            seedReplicaIndex(replicaIndex, running == null ? startSeeding(replicaIndex) : running));
   }
 
-  private Seeding startSeeding(int slot) {
-    SimulatedProcess process = simulation.createProcess(listNodes(slot).getFirst().getName());
+  private Seeding startSeeding(int replicaIndex) {
+    SimulatedProcess process =
+        simulation.createProcess(listNodes(replicaIndex).getFirst().getName());
     try {
-      return new Seeding(process, new ChildSeeder(process, layout, slot, nodeKey));
+      return new Seeding(process, new ChildSeeder(process, layout, replicaIndex, nodeKey));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private List<SiteNode> listNodes(int slot) {
-    return site.nodes().stream().filter(node -> node.getId().slot() == slot).toList();
+  private List<SiteNode> listNodes(int replicaIndex) {
+    return site.nodes().stream()
+        .filter(node -> node.getId().replicaIndex() == replicaIndex)
+        .toList();
   }
 
-  private void seedSlot(int slot, Seeding seeding) {
-    List<SiteNode> nodes = listNodes(slot);
+  private void seedReplicaIndex(int replicaIndex, Seeding seeding) {
+    List<SiteNode> nodes = listNodes(replicaIndex);
     if (nodes.getFirst().isRetired()) {
       seeding.process().crash();
       return;
@@ -119,12 +123,15 @@ final class SimulatedChild {
       startedSlotCount++;
     } catch (IOException e) {
       LOG.info(
-          "Slot {} of partition {} has no seed: {}", slot, layout.pending().child(), e.toString());
-      scheduleSeed(slot, seeding);
+          "Slot {} of partition {} has no seed: {}",
+          replicaIndex,
+          layout.pending().child(),
+          e.toString());
+      scheduleSeed(replicaIndex, seeding);
     } catch (SeederCrash _) {
       seeding.process().crash();
       nodes.forEach(node -> node.getDataDisk().losePower());
-      scheduleSeed(slot, null);
+      scheduleSeed(replicaIndex, null);
     }
   }
 }

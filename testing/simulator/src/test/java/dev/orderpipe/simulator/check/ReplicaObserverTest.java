@@ -30,7 +30,7 @@ class ReplicaObserverTest {
 
   @Test
   void rejectsAnAnswerUntilItsEntryIsCommitted() {
-    applyFirstBatchOnTwoSlots();
+    applyFirstBatchOnTwoReplicas();
     assertThatThrownBy(() -> checkers.getConfirmationChecker().checkAnswer(1))
         .isInstanceOf(CheckFailure.class);
 
@@ -40,7 +40,7 @@ class ReplicaObserverTest {
 
   @Test
   void rejectsAnAnswerFromALostEntry() {
-    applyFirstBatchOnTwoSlots();
+    applyFirstBatchOnTwoReplicas();
     commitFirstEntry(WRONG_DIGEST);
 
     assertThat(checkers.getLostBatchCount()).isEqualTo(6);
@@ -82,15 +82,15 @@ class ReplicaObserverTest {
     checkers.getLogChecker().appendEntry(digest, batch.getBuffer(), 0, batch.getLength());
   }
 
-  private void applyFirstBatchOnTwoSlots() {
+  private void applyFirstBatchOnTwoReplicas() {
     for (Role stage : Role.STAGES) {
       applyFirstBatch(createObserver(stage, 0), CORRECT_DIGEST, CORRECT_DIGEST);
       applyFirstBatch(createObserver(stage, 1), CORRECT_DIGEST, CORRECT_DIGEST);
     }
   }
 
-  private ReplicaObserver createObserver(Role stage, int slot) {
-    return new ReplicaObserver(NodeId.of(stage, slot), checkers);
+  private ReplicaObserver createObserver(Role stage, int replicaIndex) {
+    return new ReplicaObserver(NodeId.of(stage, replicaIndex), checkers);
   }
 
   private static void applyFirstBatch(ReplicaObserver observer, long inputDigest, long digest) {

@@ -56,7 +56,7 @@ final class SampleCluster {
   private final Queue<Result> results = new ArrayDeque<>();
   private final Gateway gateway;
 
-  private SampleCluster(long seed, @Nullable Path archive, long[] capacitiesBySlot)
+  private SampleCluster(long seed, @Nullable Path archive, long[] capacitiesByReplica)
       throws IOException {
     simulation = new Simulation(seed);
     Key nodeKey = Key.generate(simulation.createRandom());
@@ -77,7 +77,7 @@ final class SampleCluster {
               identity,
               createSettings(
                   node.id().role() == Role.RISK
-                      ? capacitiesBySlot[node.id().slot()]
+                      ? capacitiesByReplica[node.id().replicaIndex()]
                       : AMPLE_CAPACITY),
               process,
               disks,
@@ -101,9 +101,9 @@ final class SampleCluster {
     return startEmpty(AMPLE_CAPACITY, AMPLE_CAPACITY, AMPLE_CAPACITY);
   }
 
-  /** {@code capacitiesBySlot} is the memory that the risk replicas report, in open orders. */
-  static SampleCluster startEmpty(long... capacitiesBySlot) throws IOException {
-    return new SampleCluster(/* seed= */ 1, null, capacitiesBySlot);
+  /** {@code capacitiesByReplica} is the memory that the risk replicas report, in open orders. */
+  static SampleCluster startEmpty(long... capacitiesByReplica) throws IOException {
+    return new SampleCluster(/* seed= */ 1, null, capacitiesByReplica);
   }
 
   /** The seed differs from that of {@link #startEmpty}, so that no boot ID or nonce repeats. */
@@ -111,8 +111,9 @@ final class SampleCluster {
     return startFromArchive(archive, AMPLE_CAPACITY, AMPLE_CAPACITY, AMPLE_CAPACITY);
   }
 
-  static SampleCluster startFromArchive(Path archive, long... capacitiesBySlot) throws IOException {
-    return new SampleCluster(/* seed= */ 2, archive, capacitiesBySlot);
+  static SampleCluster startFromArchive(Path archive, long... capacitiesByReplica)
+      throws IOException {
+    return new SampleCluster(/* seed= */ 2, archive, capacitiesByReplica);
   }
 
   Result submitRequest(Request request) {

@@ -76,7 +76,7 @@ class WireSecrecyTest {
             new Request().setDeposit(ACCOUNT, ID + "-3", 1),
             new Request().setOpenOrdersQuery(ACCOUNT, 0));
     for (SiteNode node : primary.nodes()) {
-      if (node.getId().slot() == 0) {
+      if (node.getId().replicaIndex() == 0) {
         node.losePower();
         node.getDataDisk().erase();
         node.startIfDown();

@@ -20,14 +20,14 @@ final class ClientExchanges {
   /** The exchanges that have a pending report. */
   int pendingCount;
 
-  private @Nullable Exchange first;
-  private @Nullable Exchange last;
+  private @Nullable RequestLifecycle first;
+  private @Nullable RequestLifecycle last;
 
   ClientExchanges(RequestJournal journal) {
     this.journal = journal;
   }
 
-  void addExchange(Exchange exchange) {
+  void addExchange(RequestLifecycle exchange) {
     exchange.previous = last;
     if (last == null) {
       first = exchange;
@@ -37,7 +37,7 @@ final class ClientExchanges {
     last = exchange;
   }
 
-  void removeExchange(Exchange exchange) {
+  void removeExchange(RequestLifecycle exchange) {
     if (exchange.previous == null) {
       first = exchange.next;
     } else {
@@ -57,16 +57,16 @@ final class ClientExchanges {
     return first != null && first.mayBeReported;
   }
 
-  List<Exchange> listExchanges() {
-    List<Exchange> exchanges = new ArrayList<>();
-    for (Exchange exchange = first; exchange != null; exchange = exchange.next) {
+  List<RequestLifecycle> listExchanges() {
+    List<RequestLifecycle> exchanges = new ArrayList<>();
+    for (RequestLifecycle exchange = first; exchange != null; exchange = exchange.next) {
       exchanges.add(exchange);
     }
     return exchanges;
   }
 
   /** Returns the oldest unreported exchange that may be the request behind {@code event}. */
-  @Nullable Exchange findCause(OrderEvent event, Subscription client) {
+  @Nullable RequestLifecycle findCause(OrderEvent event, Subscription client) {
     return switch (event.cause) {
       case ORDER ->
           findRequest(
@@ -87,9 +87,9 @@ final class ClientExchanges {
     };
   }
 
-  private @Nullable Exchange findRequest(
+  private @Nullable RequestLifecycle findRequest(
       RequestType type, TextField id, OrderEvent event, boolean isOwnRequest) {
-    for (Exchange exchange = isOwnRequest ? first : null;
+    for (RequestLifecycle exchange = isOwnRequest ? first : null;
         exchange != null;
         exchange = exchange.next) {
       FixRequest request = exchange.request;

@@ -60,7 +60,7 @@ final class ClientReports {
   private final long historyDeadlineNs;
 
   private final SentReports sentReports = new SentReports();
-  private final Deque<Exchange> heldExchanges = new ArrayDeque<>(2);
+  private final Deque<RequestLifecycle> heldExchanges = new ArrayDeque<>(2);
   private final LongPredicate isPassed = this::hasPassedPosition;
 
   /** The route of the Logon, and by {@link KnownOrders#hashOrder} those that differ from it. */
@@ -122,7 +122,7 @@ final class ClientReports {
   }
 
   /** Sends the final report of {@code exchange}, at once or after the events before it. */
-  void offerAnswer(Exchange exchange) {
+  void offerAnswer(RequestLifecycle exchange) {
     if (laggingCursor != null) {
       router.addBusyClient(this);
     }
@@ -232,7 +232,7 @@ final class ClientReports {
     return resendDeadlineNs != Long.MIN_VALUE || exchanges.hasPossiblyReported();
   }
 
-  private boolean mustWait(Exchange exchange) {
+  private boolean mustWait(RequestLifecycle exchange) {
     FixAnswer answer = exchange.answer;
     if (answer.lastSequence == 0 || exchange.isReportedByEvent() || !dependsOnEvents(exchange)) {
       return false;
@@ -246,7 +246,7 @@ final class ClientReports {
             && router.mayAwaitFeed(answer.lastPartition);
   }
 
-  private boolean dependsOnEvents(Exchange exchange) {
+  private boolean dependsOnEvents(RequestLifecycle exchange) {
     FixRequest request = exchange.request;
     FixAnswer answer = exchange.answer;
     return switch (request.type) {
@@ -260,7 +260,7 @@ final class ClientReports {
     };
   }
 
-  private void sendAnswer(Exchange exchange) {
+  private void sendAnswer(RequestLifecycle exchange) {
     FixRequest request = exchange.request;
     FixAnswer answer = exchange.answer;
     long position = ExecIds.packPosition(answer.partition, answer.sequence);
@@ -300,7 +300,7 @@ final class ClientReports {
   }
 
   /** The events have passed the request without reporting it, so the book lacks its order. */
-  private boolean awaitsVenueWithoutEvents(Exchange exchange) {
+  private boolean awaitsVenueWithoutEvents(RequestLifecycle exchange) {
     FixAnswer answer = exchange.answer;
     return exchange.request.type.changesOrder()
         && answer.isAccepted()
@@ -320,7 +320,7 @@ final class ClientReports {
             position, router.findHistoryId(event), event.isBulk() ? event.orderSequence : 0);
     if (!sentReports.containsKey(key) && client.permissions().accounts().contains(event.account)) {
       sendEarlierAnswers(event);
-      Exchange cause =
+      RequestLifecycle cause =
           event.gatewayId == router.gatewayId ? exchanges.findCause(event, subscription) : null;
       if (cause != null && cause.awaitsFirstDecision()) {
         return false;
@@ -337,7 +337,7 @@ final class ClientReports {
     return true;
   }
 
-  private void sendEvent(OrderEvent event, @Nullable Exchange cause) {
+  private void sendEvent(OrderEvent event, @Nullable RequestLifecycle cause) {
     long orderHash = hashOrder(event);
     ReplyRoute route =
         cause == null ? routesByOrder.getOrDefault(orderHash, logonRoute) : cause.route;
@@ -360,7 +360,7 @@ final class ClientReports {
   /** Sends the held answers that precede {@code event} in its partition. */
   private void sendEarlierAnswers(OrderEvent event) {
     for (int count = heldExchanges.size(); count > 0; count--) {
-      Exchange exchange = heldExchanges.getFirst();
+      RequestLifecycle exchange = heldExchanges.getFirst();
       if (exchange.answer.lastPartition != event.partition) {
 
         releaseAnswersOfPartition(event);
@@ -375,7 +375,7 @@ final class ClientReports {
 
   private void releaseAnswersOfPartition(OrderEvent event) {
     for (int count = heldExchanges.size(); count > 0; count--) {
-      Exchange exchange = heldExchanges.removeFirst();
+      RequestLifecycle exchange = heldExchanges.removeFirst();
       FixAnswer answer = exchange.answer;
       if (answer.lastPartition == event.partition && answer.lastSequence < event.sequence) {
         sendAnswer(exchange);

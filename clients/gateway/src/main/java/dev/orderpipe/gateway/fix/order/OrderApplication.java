@@ -63,7 +63,7 @@ public final class OrderApplication implements Application, Agent {
   private static final long VENUE_POLL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long CANCELLER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private final Deque<Exchange> idleExchanges = new ArrayDeque<>();
+  private final Deque<RequestLifecycle> idleExchanges = new ArrayDeque<>();
   private final Map<String, ClientReports> clientsByName = new HashMap<>();
 
   /** The content of the message that is being handled. Submitting copies it. */
@@ -148,7 +148,7 @@ public final class OrderApplication implements Application, Agent {
       handleOtherMessage(message, reports, pending);
       return;
     }
-    Exchange exchange = takeExchange(reports, pending, pending.getRoute());
+    RequestLifecycle exchange = takeExchange(reports, pending, pending.getRoute());
     readRequest(type, message, exchange);
     message.copyBody(exchange.savedBody);
     exchange.mayBeReported = reports.mayHaveReported(exchange.request);
@@ -171,7 +171,7 @@ public final class OrderApplication implements Application, Agent {
   public void onRejectedMessage(InboundMessage message, Client client, FieldException error) {
     RequestType type = RequestType.findType(message.getType());
     if (type != null && type.setsTerms()) {
-      pipeline.recordRejection(Rejections.describeMessage(type, message, client, error));
+      pipeline.recordRejection(RejectionReports.describeMessage(type, message, client, error));
     }
   }
 
@@ -238,17 +238,17 @@ public final class OrderApplication implements Application, Agent {
     router.addBusyClient(reports);
   }
 
-  private Exchange takeExchange(
+  private RequestLifecycle takeExchange(
       ClientReports reports, @Nullable PendingRequest pending, ReplyRoute route) {
-    Exchange exchange =
+    RequestLifecycle exchange =
         idleExchanges.isEmpty()
-            ? new Exchange(pipeline, query, this::finishAttempt, this::releaseExchange)
+            ? new RequestLifecycle(pipeline, query, this::finishAttempt, this::releaseExchange)
             : idleExchanges.pop();
     exchange.reset(reports, pending, route);
     return exchange;
   }
 
-  private void readRequest(RequestType type, InboundMessage message, Exchange exchange) {
+  private void readRequest(RequestType type, InboundMessage message, RequestLifecycle exchange) {
     FixRequest request = exchange.request;
     FixAnswer answer = exchange.answer;
     request.copyFields(type, message);
@@ -269,7 +269,7 @@ public final class OrderApplication implements Application, Agent {
     }
   }
 
-  private void finishAttempt(Exchange exchange) {
+  private void finishAttempt(RequestLifecycle exchange) {
     ClientReports reports = exchange.getOwner();
     Reason cause = exchange.answer.undecidedReason;
     if (cause == null || exchange.isReportedByEvent() || !tryKeepPending(exchange, cause)) {
@@ -283,7 +283,7 @@ public final class OrderApplication implements Application, Agent {
   }
 
   /** Sends the pending report, unless that was sent. Returns false if there is to be no retry. */
-  private boolean tryKeepPending(Exchange exchange, Reason cause) {
+  private boolean tryKeepPending(RequestLifecycle exchange, Reason cause) {
     ClientReports reports = exchange.getOwner();
     if (exchange.isPendingReported()) {
       return cause != Reason.DAY_EXPIRED && cause != Reason.DAY_NOT_STARTED;
@@ -301,7 +301,7 @@ public final class OrderApplication implements Application, Agent {
     return true;
   }
 
-  private boolean tryAwaitVenue(Exchange exchange) {
+  private boolean tryAwaitVenue(RequestLifecycle exchange) {
     if (!exchange.isPendingReported() && !tryStorePending(exchange)) {
       return false;
     }
@@ -313,7 +313,7 @@ public final class OrderApplication implements Application, Agent {
     return true;
   }
 
-  private boolean tryStorePending(Exchange exchange) {
+  private boolean tryStorePending(RequestLifecycle exchange) {
     ClientReports reports = exchange.getOwner();
     if (exchange.getOutput().isClosed()
         || reports.exchanges.pendingCount >= MAX_PENDING_PER_CLIENT
@@ -333,7 +333,7 @@ public final class OrderApplication implements Application, Agent {
     }
   }
 
-  private void addPending(Exchange exchange, long journalHandle, long sinceMicros) {
+  private void addPending(RequestLifecycle exchange, long journalHandle, long sinceMicros) {
     exchange.journalHandle = journalHandle;
     exchange.pendingSinceMicros = sinceMicros;
     exchange.getOwner().exchanges.pendingCount++;
@@ -348,7 +348,7 @@ public final class OrderApplication implements Application, Agent {
     try {
       for (RequestJournal.Entry entry : reports.exchanges.journal.readEntries()) {
         InboundMessage message = savedMessageReader.parseBody(entry.body());
-        Exchange exchange =
+        RequestLifecycle exchange =
             takeExchange(reports, null, ReplyRoute.readRoute(message, ReplyRoute.NONE));
         message.copyBody(exchange.savedBody);
         addPending(exchange, entry.handle(), entry.receivedMicros());
@@ -378,7 +378,7 @@ public final class OrderApplication implements Application, Agent {
   private void retryRequests(ClientReports reports) {
     BitSet awaitedPartitions = reports.exchanges.awaitedPartitions;
     awaitedPartitions.clear();
-    for (Exchange exchange : reports.exchanges.listExchanges()) {
+    for (RequestLifecycle exchange : reports.exchanges.listExchanges()) {
       int partition = pipeline.getPartition(exchange.request.account);
       if (exchange.isWaiting && exchange.isReportedByEvent()) {
         exchange.release();
@@ -392,7 +392,7 @@ public final class OrderApplication implements Application, Agent {
     }
   }
 
-  private void pollVenue(Exchange exchange) {
+  private void pollVenue(RequestLifecycle exchange) {
     if (router.getNowNs() >= exchange.nextPollNs) {
       exchange.nextPollNs = router.getNowNs() + VENUE_POLL_INTERVAL_NS;
       exchange.pollVenue();
@@ -400,7 +400,7 @@ public final class OrderApplication implements Application, Agent {
   }
 
   /** Reads the message again, so the client's present permissions apply. */
-  private void retryRequest(Exchange exchange) {
+  private void retryRequest(RequestLifecycle exchange) {
     InboundMessage message = savedMessageReader.parseBody(exchange.savedBody.toBuffer());
     exchange.beginAttempt();
     exchange.isExpired |=
@@ -410,7 +410,7 @@ public final class OrderApplication implements Application, Agent {
     exchange.start(content, pipeline.getCalendar(pipeline.getPartition(exchange.request.account)));
   }
 
-  private void releaseExchange(Exchange exchange) {
+  private void releaseExchange(RequestLifecycle exchange) {
     ClientReports reports = exchange.getOwner();
     FixAnswer answer = exchange.answer;
     if (exchange.request.type.setsTerms()
@@ -418,7 +418,7 @@ public final class OrderApplication implements Application, Agent {
         && exchange.reportedSequence == 0) {
       String cause =
           answer.error == null ? String.valueOf(answer.pendingText) : answer.getRejectionText();
-      pipeline.recordRejection(Rejections.describeRequest(exchange.request, cause));
+      pipeline.recordRejection(RejectionReports.describeRequest(exchange.request, cause));
     }
     reports.exchanges.removeExchange(exchange);
     if (exchange.isPendingReported()) {
@@ -431,7 +431,7 @@ public final class OrderApplication implements Application, Agent {
     }
   }
 
-  private void removePending(Exchange exchange) {
+  private void removePending(RequestLifecycle exchange) {
     ClientReports reports = exchange.getOwner();
     reports.exchanges.pendingCount--;
     pendingBytes -= exchange.savedBody.length();

@@ -45,7 +45,7 @@ final class ReportRouter implements Agent, OrderViewer {
   final FieldValue scratchText = new FieldValue();
 
   /** Keeps a reported request until the venue has answered it, or returns false. */
-  final Predicate<Exchange> venueWaiter;
+  final Predicate<RequestLifecycle> venueWaiter;
 
   private final List<ClientReports> clients = new ArrayList<>();
   private final Long2ObjectHashMap<ClientReports> clientsByHash = new Long2ObjectHashMap<>();
@@ -81,7 +81,7 @@ final class ReportRouter implements Agent, OrderViewer {
   ReportRouter(
       OrderApplication.Context context,
       Consumer<ClientReports> timerListener,
-      Predicate<Exchange> venueWaiter) {
+      Predicate<RequestLifecycle> venueWaiter) {
     this.venueWaiter = venueWaiter;
     this.timerListener = timerListener;
     events = context.events();

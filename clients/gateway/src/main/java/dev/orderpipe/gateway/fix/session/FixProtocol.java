@@ -17,7 +17,7 @@ final class FixProtocol implements Protocol {
   private final Transmitter transmitter;
   private final long logonDeadlineNs;
   private @Nullable PendingLogon logon;
-  private @Nullable Session session;
+  private @Nullable FixSession session;
 
   FixProtocol(SessionContext context, Peer peer) {
     this.context = context;

@@ -71,7 +71,7 @@ final class PendingLogon {
   }
 
   /** Returns null while the logon is pending, and after it has been rejected. */
-  @Nullable Session tryOpenSession() {
+  @Nullable FixSession tryOpenSession() {
     if (!authentication.isDone()) {
       return null;
     }
@@ -95,7 +95,7 @@ final class PendingLogon {
   }
 
   /** Number 1 is a reset even without the flag, which an engine omits at the start of its day. */
-  private @Nullable Session openSession(
+  private @Nullable FixSession openSession(
       Client client, SessionStore store, @Nullable SessionState previous) {
     boolean isNew = sequenceNumber == 1 || store.getFixVersion() == 0;
     if (!isNew && store.getFixVersion() != version.code) {
@@ -116,12 +116,12 @@ final class PendingLogon {
     context.sessionsByClient.put(client.name(), state);
     transmitter.attachSession(state);
     if (sequenceNumber < state.getExpectedNumber()) {
-      transmitter.logOut(Session.describeLowNumber(state, sequenceNumber) + RESET_ADVICE);
+      transmitter.logOut(FixSession.describeLowNumber(state, sequenceNumber) + RESET_ADVICE);
       return null;
     }
     state.output.metrics.addValue(Metric.FIX_LOGONS_TOTAL, 1);
     state.output.sendLogon(heartbeatSeconds, requestsReset);
-    Session session = new Session(context, state, transmitter, client, heartbeatSeconds);
+    FixSession session = new FixSession(context, state, transmitter, client, heartbeatSeconds);
     session.onLogon(sequenceNumber);
     context.application.onLogon(client, route, state.output, isNew);
     return session;

@@ -85,7 +85,7 @@ public final class StoreDirectory implements StoreProvider, Closeable {
 
   /** Requires the lock, like a store. */
   public RequestJournal openJournal(String clientName) {
-    return new RequestFile(directory.resolve(clientName + ".pending"));
+    return new RequestJournalFile(directory.resolve(clientName + ".pending"));
   }
 
   /** Returns false while an earlier process with this gateway ID still uses the directory. */

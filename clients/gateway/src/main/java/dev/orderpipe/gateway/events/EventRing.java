@@ -38,7 +38,7 @@ public final class EventRing {
   static final int HAS_FORMER_NAME = 4;
 
   /** Identifies the format, version 1. */
-  private static final long MAGIC = 0x3254_5645_5050_524fL;
+  private static final long MAGIC = 0x3354_5645_5050_524fL;
 
   private static final int ALLOCATION_BYTES = 256 << 10;
 

@@ -14,6 +14,11 @@ public enum OrderChange {
   REPLACED,
   CANCEL_REJECTED,
   REPLACE_REJECTED,
+  /**
+   * A fill or a bust names the order, but has another symbol or direction, so the order is
+   * unchanged.
+   */
+  UNMATCHED_TRADE,
   /** Nothing to report: the record only stores the order's state again. */
   NONE
 }

@@ -99,6 +99,10 @@ public final class OrderEvent {
   public long lastQuantity;
   public long lastPrice;
 
+  // What an unmatched trade states. They are empty and 0 if it omits them.
+  public final TextField lastSymbol = new TextField();
+  public int lastSideCode;
+
   // The fill that a bust reverses. The sequence number is 0 if that is unknown.
   public int bustedPartition;
   public long bustedSequence;
@@ -115,6 +119,13 @@ public final class OrderEvent {
     return cause == RecordType.MASS_CANCEL
         || cause == RecordType.KILL_SWITCH
         || cause == RecordType.END_OF_DAY;
+  }
+
+  /** Returns whether the event has the ID, the quantity and the price of a fill or a bust. */
+  public boolean hasTrade() {
+    return change == OrderChange.FILL
+        || change == OrderChange.BUST
+        || change == OrderChange.UNMATCHED_TRADE;
   }
 
   public boolean hasCancel() {
@@ -222,6 +233,8 @@ public final class OrderEvent {
     supersededClientHash = 0;
     lastQuantity = 0;
     lastPrice = 0;
+    lastSymbol.useStorage(0);
+    lastSideCode = 0;
     bustedPartition = 0;
     bustedSequence = 0;
   }
@@ -250,7 +263,7 @@ public final class OrderEvent {
         .putNumber(lastQuantity)
         .putNumber(lastPrice);
     output.putNumber(bustedPartition).putNumber(bustedSequence).putNumber(previousOffset);
-    output.putNumber(supersededClientHash);
+    output.putNumber(supersededClientHash).putText(lastSymbol).putNumber(lastSideCode);
   }
 
   void decodeFields(FieldCodec input) {
@@ -295,5 +308,7 @@ public final class OrderEvent {
     bustedSequence = input.readNumber();
     previousOffset = input.readNumber();
     supersededClientHash = input.readNumber();
+    input.readText(lastSymbol);
+    lastSideCode = input.readInt();
   }
 }

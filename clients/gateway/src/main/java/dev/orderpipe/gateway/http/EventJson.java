@@ -2,7 +2,6 @@ package dev.orderpipe.gateway.http;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.orderpipe.gateway.dispatch.SharedPipeline;
-import dev.orderpipe.gateway.events.OrderChange;
 import dev.orderpipe.gateway.events.OrderEvent;
 import dev.orderpipe.gateway.fix.codec.FieldValue;
 import dev.orderpipe.gateway.fix.order.ExecIds;
@@ -59,10 +58,14 @@ final class EventJson {
         .put("time", Instant.EPOCH.plus(event.timeMicros, ChronoUnit.MICROS).toString());
     putText(body, "cancel_id", event.cancelId);
     putText(body, "pending_replace_id", event.pendingReplaceId);
-    if (event.change == OrderChange.FILL || event.change == OrderChange.BUST) {
+    if (event.hasTrade()) {
       body.put("trade_id", event.detailId.toString())
           .put("last_quantity", Quantities.toDecimal(event.lastQuantity))
           .put("last_price", Prices.format(event.lastPrice));
+    }
+    putText(body, "last_symbol", event.lastSymbol);
+    if (event.lastSideCode != 0) {
+      body.put("last_side", formatName(Side.get((short) event.lastSideCode)));
     }
     if (event.bustedSequence != 0) {
       body.put(

@@ -654,7 +654,7 @@ components:
         - type: object
           required: [change, cause, reason, exec_id, partition, sequence, time]
           properties:
-            change: {type: string, enum: [new, rejected, fill, bust, pending_cancel, pending_replace, cancelled, expired, replaced, cancel_rejected, replace_rejected]}
+            change: {type: string, enum: [new, rejected, fill, bust, pending_cancel, pending_replace, cancelled, expired, replaced, cancel_rejected, replace_rejected, unmatched_trade]}
             cause: {type: string, description: "The type of the request or command, such as venue_cancel"}
             exec_id: {type: string, description: "The ExecID of FIX, which is equal on every gateway"}
             partition: {type: integer}
@@ -665,4 +665,6 @@ components:
             trade_id: {type: string, description: The ID of the fill or the bust}
             last_quantity: {type: number}
             last_price: {type: string}
+            last_symbol: {type: string, description: "Of an unmatched_trade, which has another symbol or direction than the order and leaves it unchanged"}
+            last_side: {type: string, description: Likewise}
             busted_exec_id: {type: string, description: The fill that a bust reverses}

@@ -10,9 +10,11 @@ import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
 import dev.orderpipe.client.TradingCalendar;
 import dev.orderpipe.gateway.dispatch.Pipeline;
+import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.OrderStatus;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.record.RecordType;
+import dev.orderpipe.protocol.record.RequestReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +25,10 @@ final class FakePipeline implements Pipeline {
   record Call(int tradingDay, long account, RecordType type, String recordText, Listener listener) {
     boolean isQuery() {
       return type.name().endsWith("_QUERY");
+    }
+
+    boolean isExpired() {
+      return new RequestReader().wrap(new Buffer(recordText.getBytes(ISO_8859_1)), 0).isExpired();
     }
 
     boolean isStatusQuery() {

@@ -164,9 +164,55 @@ class FixEventTest {
     placeOrder();
     connection.sendMessage('F', 3, CANCEL);
     pipeline.answerAt(8, Reason.OK, /* wasOrderUnchanged= */ true);
-    connection.expectMessage("150=4", "11=C");
+    connection.expectMessage("150=4", "11=C", "38=10", "44=2.5000");
     applyOwn(createCancel("desk-a"), Reason.OK);
     connection.expectNoMessage();
+  }
+
+  @Test
+  void theCancelOfAnotherClientOrOfADisconnectionNamesItsCause() throws IOException {
+    placeOrder();
+    accept(createCancel("desk-b"));
+    connection.expectMessage("150=4", "11=A", "58=cancel_by_other");
+    accept(createOrder("B"));
+    accept(new Request().setCancel(1, "disconnect-9-1", "B").setTradingDay(TODAY));
+    connection.expectMessage("150=0");
+    connection.expectMessage("150=4", "11=B", "58=cancel_on_disconnect");
+  }
+
+  @Test
+  void aFillWithAnotherSymbolIsReportedAndLeavesItsOrderUnchanged() throws IOException {
+    placeOrder();
+    Request fill =
+        new Request().setFill(1, "F", "A", "MSFT", Side.SELL, BigDecimal.TWO, BigDecimal.ONE);
+    feed.applyRequest(fill.setOrderDay(TODAY), Reason.LATE_FILL, 2);
+    fixture.runApplication();
+    String text = "unmatched_trade: fill F has side=sell symbol=MSFT quantity=2 price=1.0000";
+    assertThat(connection.expectMessage("150=D", "39=0", "11=A", "14=0", "151=10", "58=" + text))
+        .doesNotContain("|32=");
+    accept(createTrade(RecordType.FILL, "G", "4", "2"));
+    connection.expectMessage("150=F", "39=1", "14=4");
+  }
+
+  @Test
+  void anOrderThatIsResentAfterACancellingDisconnectionIsExpired() throws IOException {
+    String logon = addCancellingClient();
+    TestConnection fast = fixture.openConnection();
+    fast.sendFields(logon);
+    fast.protocol.onDisconnect("reset");
+    fast = fixture.openConnection();
+    fast.sendFields(logon.replace("|141=Y", "").replace("34=1", "34=3"));
+    pipeline.calls.clear();
+
+    String resend = "43=Y|122=" + NOW + "|" + ORDER;
+    fast.sendFields(TestConnection.addHeader('D', 2, resend).replace("desk-a", "fast"));
+    fast.sendFields(TestConnection.addHeader('4', 3, "43=Y|123=Y|36=4").replace("desk-a", "fast"));
+    fast.sendFields(TestConnection.addHeader('D', 4, ORDER).replace("desk-a", "fast"));
+
+    assertThat(pipeline.calls)
+        .filteredOn(call -> call.type() == RecordType.ORDER)
+        .extracting(FakePipeline.Call::isExpired)
+        .containsExactly(true, false);
   }
 
   @ParameterizedTest
@@ -385,14 +431,8 @@ class FixEventTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aDisconnectionCancelsTheEarlierDayOrdersOfThisGateway(boolean isKill) throws IOException {
-    String password =
-        fixture.clients.addClient(
-            "fast",
-            new Permissions(
-                AccountSet.parse("1"), Set.of(), Set.of(ClientOption.CANCEL_ON_DISCONNECT)));
     TestConnection fast = fixture.openConnection();
-    fast.sendFields(
-        fixture.formatLogon().replace("desk-a", "fast").replace(fixture.password, password));
+    fast.sendFields(addCancellingClient());
     feed.passSequence(6);
     applyOwn(createOrder("DAY").setClient("fast"), Reason.OK);
     applyOwn(createOrder("GTC").setClient("fast").setTimeInForce(TimeInForce.GTC), Reason.OK);
@@ -443,6 +483,16 @@ class FixEventTest {
     connection.expectMessage("35=A");
     fixture.runApplication();
     assertThat(connection.expectMessage("35=B")).contains("OrderMassStatusRequest");
+  }
+
+  /** Returns the Logon of the client "fast". */
+  private String addCancellingClient() throws IOException {
+    String password =
+        fixture.clients.addClient(
+            "fast",
+            new Permissions(
+                AccountSet.parse("1"), Set.of(), Set.of(ClientOption.CANCEL_ON_DISCONNECT)));
+    return fixture.formatLogon().replace("desk-a", "fast").replace(fixture.password, password);
   }
 
   private TestConnection logOnDropCopy() throws IOException {

@@ -3,14 +3,11 @@ package dev.orderpipe.gateway.fix;
 import static dev.orderpipe.gateway.fix.FixFixture.NOW;
 import static dev.orderpipe.gateway.fix.FixFixture.ORDER;
 import static dev.orderpipe.gateway.fix.FixFixture.TODAY;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.client.Request;
 import dev.orderpipe.gateway.events.TestFeed;
-import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.Reason;
-import dev.orderpipe.protocol.record.RequestReader;
 import dev.orderpipe.protocol.record.Side;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -70,8 +67,7 @@ class FixPendingTest {
     fixture.epochOffset = Duration.ofSeconds(31);
     pipeline.refusal = null;
     fixture.advanceTime(Duration.ofMillis(100));
-    Buffer record = new Buffer(pipeline.calls.element().recordText().getBytes(ISO_8859_1));
-    assertThat(new RequestReader().wrap(record, 0).isExpired()).isTrue();
+    assertThat(pipeline.calls.element().isExpired()).isTrue();
 
     pipeline.answerCall(TODAY, Reason.REQUEST_EXPIRED, false);
     connection.expectMessage("150=8", "39=8", "11=A", "103=8", "58=request_expired");

@@ -12,6 +12,7 @@ import dev.orderpipe.gateway.fix.session.SessionOutput;
 import dev.orderpipe.gateway.fix.store.RequestJournal;
 import dev.orderpipe.gateway.fix.store.SessionStore;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.TradingDays;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
@@ -125,6 +126,12 @@ final class ClientReports {
   void offerAnswer(RequestLifecycle exchange) {
     if (laggingCursor != null) {
       router.addBusyClient(this);
+    }
+    FixRequest request = exchange.request;
+    if (exchange.answer.wasOrderUnchanged) {
+      router.knownOrders.copyTerms(
+          hashOrder(request.account, exchange.answer.orderDay, request.getOrderClOrdId()),
+          exchange.answer);
     }
     if (heldExchanges.isEmpty() && !mustWait(exchange)) {
       sendAnswer(exchange);
@@ -251,10 +258,7 @@ final class ClientReports {
     FixAnswer answer = exchange.answer;
     return switch (request.type) {
       case ORDER -> answer.isDuplicate || answer.order != null;
-      case CANCEL ->
-          !answer.wasOrderUnchanged
-              || !router.knownOrders.containsOrder(
-                  hashOrder(request.account, request.getOrderClOrdId()));
+      case CANCEL -> answer.cancelledQuantity == 0;
       case REPLACE, STATUS_QUERY -> true;
       case MASS_CANCEL -> false;
     };
@@ -290,7 +294,11 @@ final class ClientReports {
       router.addFillTotals(request, answer);
       router.answerWriter.sendReport(request, answer, exchange.route, output);
       if (request.type == RequestType.ORDER && answer.isAccepted()) {
-        addOrder(hashOrder(request.account, request.id), exchange.route);
+        addOrder(
+            hashOrder(request.account, request.tradingDay, request.id),
+            request.parsedQuantity,
+            request.parsedLimit,
+            exchange.route);
       }
       if (awaitsVenueWithoutEvents(exchange) && router.venueWaiter.test(exchange)) {
         return;
@@ -349,7 +357,7 @@ final class ClientReports {
           event, subscription, cause == null ? null : cause.request, route, output);
     }
     if (event.change == OrderChange.NEW) {
-      addOrder(orderHash, route);
+      addOrder(orderHash, event.quantity, event.price, route);
     }
     if (cause != null) {
       cause.reportedSequence = event.sequence;
@@ -385,19 +393,22 @@ final class ClientReports {
     }
   }
 
-  private void addOrder(long orderHash, ReplyRoute route) {
-    router.knownOrders.addOrder(orderHash);
+  private void addOrder(long orderHash, long quantity, long price, ReplyRoute route) {
+    router.knownOrders.addOrder(orderHash, quantity, price);
     if (!route.equals(logonRoute) && routesByOrder.size() < MAX_ROUTE_COUNT) {
       routesByOrder.put(orderHash, route);
     }
   }
 
   private long hashOrder(OrderEvent event) {
-    return hashOrder(event.account, router.scratchText.clear().appendText(event.id));
+    return hashOrder(
+        event.account,
+        TradingDays.fromEpochDay(event.day),
+        router.scratchText.clear().appendText(event.id));
   }
 
-  private long hashOrder(long account, FieldValue id) {
-    return KnownOrders.hashOrder(subscription.getClientHash(), account, id);
+  private long hashOrder(long account, int day, FieldValue id) {
+    return KnownOrders.hashOrder(subscription.getClientHash(), account, day, id);
   }
 
   private void startLagging(long offset) {

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class DisconnectCanceller {
   private static final int MAX_UNANSWERED_CANCELS = 1024;
 
+  private static final String ID_PREFIX = "disconnect-";
+
   private record Disconnection(Subscription client, Barrier barrier) {}
 
   private final Map<String, Disconnection> disconnectionsByClient = new HashMap<>();
@@ -36,6 +38,11 @@ final class DisconnectCanceller {
 
   DisconnectCanceller(OrderApplication.Context context) {
     this.context = context;
+  }
+
+  /** Returns whether any gateway's canceller has sent the cancel of {@code event}. */
+  static boolean isOwnCancel(OrderEvent event) {
+    return event.cancelClientHash == 0 && event.cancelId.toString().startsWith(ID_PREFIX);
   }
 
   /** A later disconnection of the same client covers an earlier one. */
@@ -94,7 +101,7 @@ final class DisconnectCanceller {
       unsentOrders.addLast(order);
       return;
     }
-    String id = "disconnect-" + order.sequence() + "-" + context.clock().getEpochMicros();
+    String id = ID_PREFIX + order.sequence() + "-" + context.clock().getEpochMicros();
     cancel
         .setCancel(order.account(), id, order.id())
         .setOrderDay(

@@ -24,6 +24,7 @@ import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.TextField;
 import dev.orderpipe.protocol.TradingDays;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.Side;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -69,7 +70,7 @@ final class EventWriter {
       addChangeIds(report, event, viewer, request);
       addExecution(report, event);
       addOrder(report, event, viewer);
-      report.addText(FIX44Tags.Text, describeChange(event, request));
+      report.addText(FIX44Tags.Text, describeChange(event, viewer, request));
       output.sendMessage();
     }
     // A request that was pending gets its final report, also if its order has closed first.
@@ -222,15 +223,40 @@ final class EventWriter {
   }
 
   /** Names the reason of a request, or the type of a record that no client has sent. */
-  private static String describeChange(OrderEvent event, @Nullable FixRequest request) {
+  private static String describeChange(
+      OrderEvent event, Subscription viewer, @Nullable FixRequest request) {
     if (request != null && request.type == RequestType.REPLACE) {
       return ReportWriter.describeReplace(request, event.reason == Reason.PENDING);
+    }
+    if (event.change == OrderChange.UNMATCHED_TRADE) {
+      return describeUnmatchedTrade(event);
+    }
+    if (event.cause == RecordType.CANCEL
+        && event.cancelClientHash != event.clientHash
+        && event.cancelClientHash != viewer.getClientHash()) {
+      return DisconnectCanceller.isOwnCancel(event) ? "cancel_on_disconnect" : "cancel_by_other";
     }
     return switch (event.cause) {
       case ORDER, CANCEL, REPLACE, FILL, BUST ->
           event.reason == Reason.OK ? "" : event.reason.toString();
       default -> event.cause.name().toLowerCase(Locale.ROOT);
     };
+  }
+
+  /**
+   * The trade's values are only in this text, because an engine would add LastQty(32) to the order.
+   */
+  private static String describeUnmatchedTrade(OrderEvent event) {
+    return "unmatched_trade: %s %s has side=%s symbol=%s quantity=%s price=%s"
+        .formatted(
+            event.cause.name().toLowerCase(Locale.ROOT),
+            event.detailId,
+            event.lastSideCode == 0
+                ? ""
+                : Side.get((short) event.lastSideCode).name().toLowerCase(Locale.ROOT),
+            event.lastSymbol,
+            Quantities.format(event.lastQuantity),
+            Prices.format(event.lastPrice));
   }
 
   private static char getExecType(OrderChange change) {
@@ -244,7 +270,7 @@ final class EventWriter {
       case CANCELLED -> ExecTypeValues.Canceled;
       case EXPIRED -> ExecTypeValues.Expired;
       case REPLACED -> ExecTypeValues.Replaced;
-      case CANCEL_REJECTED, REPLACE_REJECTED, NONE -> ExecTypeValues.Restated;
+      case CANCEL_REJECTED, REPLACE_REJECTED, UNMATCHED_TRADE, NONE -> ExecTypeValues.Restated;
     };
   }
 

@@ -40,6 +40,12 @@ final class FixAnswer {
   /** See {@link Result#wasOrderUnchanged}. */
   boolean wasOrderUnchanged;
 
+  /** The packed quantity of such an order, or 0 if it is not among the {@link KnownOrders}. */
+  long cancelledQuantity;
+
+  /** Its packed price, which is 0 for a market order. */
+  long cancelledPrice;
+
   /** A restore or a promotion reuses sequence numbers, but with another history ID. */
   long historyId;
 
@@ -78,6 +84,7 @@ final class FixAnswer {
     sequence = 0;
     lastSequence = 0;
     wasOrderUnchanged = false;
+    cancelledQuantity = 0;
     error = null;
     pendingText = null;
     isInconclusive = false;

@@ -60,8 +60,8 @@ final class FixRequest {
 
   // The terms of an order that has content.
   private Side parsedSide = Side.NULL_VAL;
-  private long parsedQuantity;
-  private long parsedLimit;
+  long parsedQuantity;
+  long parsedLimit;
   private TimeInForce parsedTimeInForce = TimeInForce.DAY;
 
   /** Throws {@link FieldException} if {@code message} violates FIX itself. */

@@ -4,29 +4,47 @@ import dev.orderpipe.feed.filter.OrderFilter;
 import dev.orderpipe.gateway.fix.codec.FieldValue;
 
 /**
- * A cache of the recent orders whose acceptance has been reported. The cancel of any other order
- * waits for the events, which may still have to report that order.
+ * A cache of the recent orders whose acceptance has been reported, with their original terms. The
+ * cancel of any other order waits for the events, which may still have to report that order.
  */
 final class KnownOrders {
-  private final int[] tags = new int[1 << 19];
+  private static final int ENTRY_COUNT = 1 << 18;
 
-  static long hashOrder(long clientHash, long account, FieldValue id) {
-    long hash = OrderFilter.hashKey(clientHash + account);
+  // The values of an entry.
+  private static final int HASH = 0;
+  private static final int QUANTITY = 1;
+  private static final int PRICE = 2;
+  private static final int ENTRY_LENGTH = 3;
+
+  private final long[] entries = new long[ENTRY_COUNT * ENTRY_LENGTH];
+
+  /** {@code day} is the order's date, or 0. The result is never 0. */
+  static long hashOrder(long clientHash, long account, int day, FieldValue id) {
+    long hash = OrderFilter.hashKey(clientHash + account) + day;
     for (int index = 0; index < id.length(); index++) {
-      hash = (hash ^ id.charAt(index)) * 0x100_0000_01b3L;
+      hash = (hash * 0x100_0000_01b3L) ^ id.charAt(index);
     }
-    return OrderFilter.hashKey(hash);
+    return OrderFilter.hashKey(hash) | Long.MIN_VALUE;
   }
 
-  void addOrder(long hash) {
-    tags[(int) hash & (tags.length - 1)] = getTag(hash);
+  /** {@code quantity} and {@code price} are packed. */
+  void addOrder(long hash, long quantity, long price) {
+    int index = getIndex(hash);
+    entries[index + HASH] = hash;
+    entries[index + QUANTITY] = quantity;
+    entries[index + PRICE] = price;
   }
 
-  boolean containsOrder(long hash) {
-    return tags[(int) hash & (tags.length - 1)] == getTag(hash);
+  /** Copies the terms of the order to {@code answer}, if it is known. */
+  void copyTerms(long hash, FixAnswer answer) {
+    int index = getIndex(hash);
+    if (entries[index + HASH] == hash) {
+      answer.cancelledQuantity = entries[index + QUANTITY];
+      answer.cancelledPrice = entries[index + PRICE];
+    }
   }
 
-  private static int getTag(long hash) {
-    return (int) (hash >>> Integer.SIZE) | 1;
+  private static int getIndex(long hash) {
+    return ((int) hash & (ENTRY_COUNT - 1)) * ENTRY_LENGTH;
   }
 }

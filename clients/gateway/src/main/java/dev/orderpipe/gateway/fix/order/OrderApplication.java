@@ -152,6 +152,8 @@ public final class OrderApplication implements Application, Agent {
     readRequest(type, message, exchange);
     message.copyBody(exchange.savedBody);
     exchange.mayBeReported = reports.mayHaveReported(exchange.request);
+    // The disconnection has cancelled the orders that arrived in time, so a late one must not open.
+    exchange.isExpired = pending.precedesLogon() && reports.subscription.cancelsOnDisconnect();
     int partition = pipeline.getPartition(exchange.request.account);
     if (reports.exchanges.awaitedPartitions.get(partition) && pipeline.isAvailable(partition)) {
       // The pending requests keep their order. Reading them overwrites the content.

@@ -176,12 +176,23 @@ final class ReportBuilder {
           Quantities.toDecimal(answer.openQuantity)
               .add(Quantities.toDecimal(answer.filledQuantity)));
     }
-    if (answer.price < 0) {
-      getFields().addText(FIX44Tags.Price, Prices.format(answer.price));
-    } else if (answer.price > 0) {
+    addPrice(answer.price);
+  }
+
+  /** Adds the same of an unchanged order that a cancel has closed, if they are known. */
+  void addCancelledTerms(FixAnswer answer) {
+    if (answer.cancelledQuantity != 0) {
+      addQuantity(FIX44Tags.OrderQty, answer.cancelledQuantity);
+      addPrice(answer.cancelledPrice);
+    }
+  }
+
+  private void addPrice(long price) {
+    if (price < 0) {
+      getFields().addText(FIX44Tags.Price, Prices.format(price));
+    } else if (price > 0) {
       getFields()
-          .addText(
-              FIX44Tags.Price, scratchText.clear().appendDecimal(answer.price, Money.DECIMALS));
+          .addText(FIX44Tags.Price, scratchText.clear().appendDecimal(price, Money.DECIMALS));
     }
   }
 

@@ -189,6 +189,7 @@ final class ReportWriter {
       report.addUndisclosedOrder();
     } else {
       report.addRequestedOrder(request);
+      report.addCancelledTerms(answer);
     }
     report.getFields().addText(FIX44Tags.LeavesQty, openQuantity);
     report.addFillTotals(answer);

@@ -40,6 +40,9 @@ final class FixSession {
   /** The number of the message that caused the last ResendRequest. */
   private long gapEndNumber;
 
+  /** The client has first sent all lower numbers before this connection. */
+  private long logonNumber;
+
   private long resendDeadlineNs;
   private long logoutNumber = NO_LOGOUT;
   private long logoutDeadlineNs;
@@ -75,6 +78,7 @@ final class FixSession {
 
   /** {@code number} is at least the expected one. */
   void onLogon(long number) {
+    logonNumber = number;
     if (number == state.getExpectedNumber()) {
       state.setExpectedNumber(number + 1);
     } else {
@@ -289,6 +293,7 @@ final class FixSession {
           FIX44Tags.MsgType, SessionRejectReasonValues.InvalidMsgType, "q is not in FIX 4.2");
     }
     PendingRequest request = state.addRequest(message);
+    request.precedesLogon = state.getExpectedNumber() < logonNumber;
     try {
       context.application.onMessage(message, client, request, output);
     } catch (RuntimeException e) {
@@ -333,6 +338,7 @@ final class FixSession {
     } else {
       gapQueue.clear();
       gapEndNumber = 0;
+      logonNumber = 0;
       logoutNumber = NO_LOGOUT;
       transmitter.resetStore();
       state.restartInboundSequence();

@@ -17,6 +17,7 @@ public final class PendingRequest {
   /** The number of the session's first message after this one's arrival. */
   long outboundNumber;
 
+  boolean precedesLogon;
   int quotaUnits;
   int partition;
 
@@ -24,6 +25,11 @@ public final class PendingRequest {
 
   public ReplyRoute getRoute() {
     return route;
+  }
+
+  /** Returns whether the client has first sent this message before its present connection. */
+  public boolean precedesLogon() {
+    return precedesLogon;
   }
 
   /** Takes a part of the gateway's quota. On false, the request must be refused as overloaded. */

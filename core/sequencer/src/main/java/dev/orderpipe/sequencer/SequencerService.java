@@ -27,6 +27,7 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.TradingDays;
 import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.protocol.partition.Split;
 import dev.orderpipe.protocol.record.BatchWriter;
 import dev.orderpipe.protocol.transport.LossProbes;
 import dev.orderpipe.protocol.transport.MessageType;
@@ -128,6 +129,7 @@ public final class SequencerService implements NodeService, LogListener {
     splits =
         new SplitAgent(
             self,
+            settings.partition().partition(),
             config,
             channel,
             log,
@@ -198,7 +200,8 @@ public final class SequencerService implements NodeService, LogListener {
     dataLoss.recordProgress(caughtUp, committed.getLastSequence());
     if (nowNs >= heartbeat.getNextTickNs()) {
       sites.runTick(caughtUp, nowNs);
-      heartbeat.runTick(caughtUp, sites.exceedsLagLimit(), nowNs);
+      heartbeat.runTick(
+          caughtUp && splits.findMissingSplit() == null, sites.exceedsLagLimit(), nowNs);
       stallDetector.recordProgress(log, monitor, nowNs);
       if (settings.speculates()) {
         emitter.updateSpeculation(committed.getLastSequence(), nowNs);
@@ -268,7 +271,7 @@ public final class SequencerService implements NodeService, LogListener {
             || wasUnforked != committed.getSites().isUnforkedChild())) {
       // No kind of leader appends after such an entry, so the log has no uncommitted one.
       onLeadershipLost();
-      startLeader();
+      startLeaderUnlessSplitIsLost();
     }
     if (index == (committed.isTestCluster() ? 2 : 1)) {
       warnIfSettingsDiffer();
@@ -285,8 +288,21 @@ public final class SequencerService implements NodeService, LogListener {
 
   @Override
   public void onLeadershipGained(long view) {
-    startLeader();
+    startLeaderUnlessSplitIsLost();
     heartbeat.requestTick();
+  }
+
+  private void startLeaderUnlessSplitIsLost() {
+    Split lost = splits.findMissingSplit();
+    if (lost == null) {
+      startLeader();
+      return;
+    }
+    LOG.error(
+        "This log lacks the split that created partition {} at sequence number {}, so it decides"
+            + " nothing. Promote the standby, or restore all partitions from one backup",
+        lost.child(),
+        lost.forkSequence());
   }
 
   private void startLeader() {

@@ -12,6 +12,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.protocol.partition.Split;
 import dev.orderpipe.recorder.store.AuditFile;
 import dev.orderpipe.recorder.store.AuditFileReader;
 import dev.orderpipe.supervisor.Cluster;
@@ -130,6 +131,13 @@ public final class Restore {
       throws IOException {
     try (PartitionBackup source = new PartitionBackup(backup.path(), partition)) {
       RestorePoint point = source.readRestorePoint();
+      Optional<Split> lost =
+          point.getSplits().findLostSplit(cluster.config().getPartitionMap(), partition);
+      if (lost.isPresent()) {
+        throw CommandException.forFailure(
+            "the backup of partition %d precedes the split that created partition %d, so both would own the same accounts"
+                .formatted(partition, lost.get().child()));
+      }
       Disk record = source.linkFiles(Role.SEQUENCER, work);
       AuditChain chain =
           verifyRecord(

@@ -17,6 +17,7 @@ import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.supervisor.split.SplitConnection;
 import dev.orderpipe.supervisor.storage.NodeStorage;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.FileTrees;
@@ -91,6 +92,7 @@ public record Cluster(ClusterDirectory directory, ClusterConfig config) {
         storage.getDisks().checkOwner(config, node);
       }
     }
+    SplitConnection.storeForkedChild(directory, config);
     for (NodeConfig node : nodes) {
       try (NodeStorage storage = openStorage(node)) {
         storage.getDisks().acceptDataLoss(node.id().role());

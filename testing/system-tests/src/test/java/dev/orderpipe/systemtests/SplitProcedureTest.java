@@ -13,6 +13,8 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.Reason;
 import dev.orderpipe.protocol.config.ClusterDirectory;
+import dev.orderpipe.protocol.config.NodeConfig;
+import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.PortReservations;
 import dev.orderpipe.supervisor.operator.ControlListing;
 import dev.orderpipe.supervisor.support.FileTrees;
@@ -20,6 +22,7 @@ import dev.orderpipe.supervisor.support.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -131,6 +134,59 @@ class SplitProcedureTest {
         .contains("Partition 1: timeline 3.");
     east.runCommand("reconcile").assertExitCode(0);
     assertRetriesGet(originals);
+  }
+
+  @Test
+  void aParentThatHasLostItsSplitDecidesNothing() throws Exception {
+    ClusterFixture fixture = createCluster("cluster");
+    copyConfiguration("cluster", "client");
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+    submitDeposits();
+    fixture.runCommand("down").assertExitCode(0);
+    Cluster unsplit = fixture.openCluster();
+    List<NodeConfig> parentNodes = unsplit.config().getNodes();
+    Path data = unsplit.directory().getDataRoot();
+    Path oldData = directory.resolve("old-data");
+    FileTrees.copyTree(data, oldData);
+    fixture.runCommand("up", "--no-restart").assertExitCode(0);
+    Path pendingFile = data.resolve("pending-split");
+    CommandProcess split = fixture.startCommand("split", "--partition=0");
+    waitUntil(() -> Files.exists(pendingFile));
+    byte[] pendingPlan = Files.readAllBytes(pendingFile);
+    split.awaitResult().assertExitCode(0);
+
+    // The parent's machine fails before it has stored the commit, and its disks are old.
+    fixture.killNodes(parentNodes);
+    unsplit.clearSharedMemory(parentNodes);
+    for (NodeConfig node : parentNodes) {
+      Path nodeData = unsplit.directory().getDataDirectory(node);
+      FileTrees.deleteTree(nodeData);
+      FileTrees.copyTree(oldData.resolve(nodeData.getFileName()), nodeData);
+    }
+    Files.write(pendingFile, pendingPlan);
+    Files.copy(
+        directory.resolve("client/cluster.toml"),
+        unsplit.directory().getConfigFile(),
+        StandardCopyOption.REPLACE_EXISTING);
+    fixture.runCommand("accept-data-loss", "--partition=0").assertExitCode(0);
+    assertThat(fixture.openCluster().config().getPartitionCount()).isEqualTo(2);
+
+    try (CommandProcess _ = fixture.startCommand("up", "--no-restart")) {
+      waitUntil(() -> hasSequencerLogged("lacks the split that created partition 1"));
+      try (GatewayClient client = connectClient()) {
+        assertThat(client.submit(new Request().setAccountQuery(1)).join().getReason())
+            .isEqualTo(Reason.UNAVAILABLE);
+      }
+    }
+  }
+
+  private boolean hasSequencerLogged(String message) throws IOException {
+    for (Path file : FileTrees.listFiles(directory.resolve("cluster/logs"), "*sequencer-*.log")) {
+      if (Files.readString(file).contains(message)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void assertRetriesGet(List<Result> originals) throws IOException {

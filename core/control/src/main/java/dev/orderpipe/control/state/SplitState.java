@@ -71,6 +71,17 @@ public final class SplitState {
     return forks.stream().filter(fork -> fork.split().child() == child).findFirst();
   }
 
+  /**
+   * Returns the first split of {@code partition} in {@code map} that this log lacks. The log then
+   * claims accounts that the child of that split owns.
+   */
+  public Optional<Split> findLostSplit(PartitionMap map, int partition) {
+    List<Split> logged = listSplits();
+    return map.getSplits().stream()
+        .filter(split -> split.parent() == partition && !logged.contains(split))
+        .findFirst();
+  }
+
   /** Returns 0 unless a split has created {@code partition}. It allocates nothing. */
   long findForkSequence(int partition) {
     for (int index = 0; index < forks.size(); index++) {

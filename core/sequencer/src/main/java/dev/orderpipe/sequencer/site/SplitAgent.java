@@ -51,6 +51,7 @@ public final class SplitAgent {
   private final Map<Long, ChildTracker> trackers = new HashMap<>();
 
   private final NodeId self;
+  private final int partition;
   private final ClusterConfig config;
   private final SlotChannel channel;
   private final ReplicatedLog log;
@@ -59,7 +60,8 @@ public final class SplitAgent {
   private final LongConsumer readListener;
   private final Environment environment;
   private List<SplitUpdate> publishedSplits = List.of();
-  private long publishedVersion;
+  private long publishedVersion = -1;
+  private @Nullable Split missingSplit;
   private long trackedAttempt;
   private @Nullable LoadSampler sampler;
   private @Nullable ParentStatus parentStatus;
@@ -68,6 +70,7 @@ public final class SplitAgent {
   /** {@code readListener} gets the time whenever a local child is reading the feed. */
   public SplitAgent(
       NodeId self,
+      int partition,
       ClusterConfig config,
       SlotChannel channel,
       ReplicatedLog log,
@@ -76,6 +79,7 @@ public final class SplitAgent {
       LongConsumer readListener,
       Environment environment) {
     this.self = self;
+    this.partition = partition;
     this.config = config;
     this.channel = channel;
     this.log = log;
@@ -114,11 +118,25 @@ public final class SplitAgent {
     }
   }
 
+  /**
+   * Returns a split of this partition that {@code config} has, and the committed log of this
+   * primary lacks. Once the log is complete, that split is lost, and the partition must not decide.
+   */
+  public @Nullable Split findMissingSplit() {
+    publishSplits();
+    return committed.getSites().isPrimary() ? missingSplit : null;
+  }
+
   /** Lets the feed's threads name the children to subscribers. */
   void publishSplits() {
     SplitState splits = committed.getSplits();
     if (splits.getVersion() != publishedVersion) {
       publishedVersion = splits.getVersion();
+      missingSplit =
+          splits
+              .findLostSplit(config.getPartitionMap(), partition)
+              .filter(split -> !config.isPendingChild(split.child()))
+              .orElse(null);
       publishedSplits =
           splits.listSplits().stream()
               .map(split -> findSplit(split.child()).orElse(new SplitUpdate(split, Site.NONE)))

@@ -108,20 +108,32 @@ public final class SplitClient implements Agent {
       for (int partition = 0; partition < child; partition++) {
         all.add(getTransport(config, partition, Site.NONE));
       }
-      Optional<SplitUpdate> update =
-          exchange(
-              all,
-              new SplitRequest(child),
-              SplitUpdate.class,
-              found -> found.split().child() == child);
-      if (update.isEmpty()) {
+      config = addNextSplit(config, all);
+      if (config.getPartitionCount() == child) {
         break;
       }
-      config =
-          config.withSplit(
-              update.get().split(), config.createChildConfig(update.get().childSite()));
     }
     return config;
+  }
+
+  /** Adds the pending split of {@code layout} if its child reports the fork. */
+  public ClusterConfig addForkedChild(SplitLayout layout) throws IOException {
+    return addNextSplit(
+        layout.config(),
+        List.of(getTransport(layout.getNodeConfig(), layout.pending().child(), Site.NONE)));
+  }
+
+  /** Returns {@code config} itself unless one of {@code sources} reports the next split. */
+  private ClusterConfig addNextSplit(ClusterConfig config, List<Transport> sources)
+      throws IOException {
+    int child = config.getPartitionCount();
+    return exchange(
+            sources,
+            new SplitRequest(child),
+            SplitUpdate.class,
+            found -> found.split().child() == child)
+        .map(found -> config.withSplit(found.split(), config.createChildConfig(found.childSite())))
+        .orElse(config);
   }
 
   /** Asks any sequencer of the plan's parent. */

@@ -52,6 +52,22 @@ public final class SplitConnection implements AutoCloseable {
     return files.readLayout(found.config());
   }
 
+  /**
+   * Stores the pending split as committed if its child has forked. A parent that has lost data may
+   * have failed before this machine learned of the commit.
+   */
+  public static void storeForkedChild(ClusterDirectory directory, ClusterConfig config)
+      throws IOException {
+    SplitLayout stored = new SplitFiles(directory).readLayout(config);
+    if (stored.listPendingNodes().isEmpty()) {
+      return;
+    }
+    try (SplitConnection connection = new SplitConnection(directory)) {
+      ClusterConfig grown = connection.client.addForkedChild(stored);
+      connection.files.storeLayout(new SplitLayout(grown, SplitPlan.NONE), stored.pending());
+    }
+  }
+
   @Override
   public void close() {
     environment.close();

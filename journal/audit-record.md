@@ -161,3 +161,65 @@ A failing archive used to keep its files beyond the limit, until the full disk r
 
 The default limit was computed at the start, so three sequencers that reached one spare in turn got 1/2, 1/4 and 1/6 of its
 disk. Reserving for `max_nodes_per_spare` would waste most of the disk, so each recounts from the machine's slot tables.
+
+## Details at `5c76bcc3`
+
+`audit` needs one of these proofs of completeness:
+
+| Case | Proof |
+|---|---|
+| `--to`, or the `--trading-day` of an ended date | The local files reach that sequence number, or a later date |
+| The partition is available | They reach the last sequence number that it had committed when the command started. This needs the operator key |
+| All sequencers belong to one machine, and two or three are stopped | They reach the last request in those logs. A copy of `DIR` is complete as of its time |
+
+So for a stopped cluster on several machines, name the range. `--trading-day` selects what was decided while that date was
+current, whichever date a request names.
+
+`audit` verifies the log's hash chain, which detects damage but not a deliberate rewrite. If the local sequencers are
+stopped, it also replays the longest log, to add decisions that a crash left unrecorded. The last requests before a
+crash may have no recorded commit: it reports them as missing until the next start.
+
+### Rows before a gap
+
+After a restore or an accepted data loss, an archive also has the lost rows. So a row counts
+as part of this history only if its hash chain leads to the newest file or a stopped log of a local sequencer. No chain
+crosses a gap, which a long downtime, a lost disk or a damaged file can leave.
+
+| Rows before a gap | What `audit` does |
+|---|---|
+| In the archive | It omits them and says so. They are missing if you asked for them |
+| In a sequencer's own files or `pre-upgrade` | It writes them and exits with 1. Without `--from` or `--trading-day` it omits them if both days follow the gap |
+| With `--include-unproved` | It writes both kinds, names them, and exits with 1 |
+
+To close a gap, copy the missing `*.record` files into `DIR/archive/NODE`, from another sequencer's archive or from a
+backup's `partition-N/sequencer`.
+
+### Earlier releases
+
+Rows from before 0.4.0 have day numbers instead of dates, and `--trading-day` takes those too. The day that was open at the
+upgrade counts as a day of its own, so export the one before it first if the record is near its limits.
+
+Release 0.1.0 had no audit record, and left only its log. At the upgrade, each node keeps that log or its snapshots in
+`data/NODE/pre-upgrade`. `audit` replays them, but the feed and `status` do not cover them. A replay continues past the
+upgrade only with the snapshots of all three stages. Delete these directories once you have exported their rows.
+
+### Faults
+
+- A crash or power loss of all nodes loses no row. A checkpoint becomes stable only after two records are synced through
+  it, and the stages recompute all later decisions.
+- The log is kept until two records hold its rows, even beyond `log_retention_mib`, and each reply replica keeps up to
+  32 MiB of their decisions.
+- A record that cannot be written counts as full, and so do all while 16 MiB of decisions wait. At 32 MiB, over a
+  million requests later, the reply stage waits for the records, and every request is refused.
+- A sequencer copies its gaps from the other two, at up to 390 MB/s. It verifies its record at up to 160 MB/s after each start, and
+  then continuously at 1 MB/s. A corrupt, unreadable or deleted file becomes a gap.
+- A sequencer votes at once, but is `recovering` until it has filled its gaps, and has verified its record or both peers have
+  verified theirs. So no row is lost if you erase one disk at a time while all three are `active`, even if one record has
+  damage that no read has found yet.
+- A slot moves only while both other records are complete and verified. Neither rule
+  waits for rows that all three sequencers were found to lack, or for more than a minute for retained earlier days that no
+  peer supplies.
+
+`audit_complete` is 1 while a sequencer is in contact with its group, has verified its record since its start, and has both
+days without a known gap, through what was committed 2 s ago. `status` warns while fewer than three have that. Later damage is
+found by the next pass, which takes 17 minutes per GB.

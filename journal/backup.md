@@ -32,7 +32,7 @@ changes nothing, and a missing file renames its copy.
 
 ## Cost
 
-With one subscriber, [three runs](../docs/operating/backup.md#cost) raised the p99 by factors of 3.7, 1.4 and 1.04, against a target
+With one subscriber, [three runs](#cost) raised the p99 by factors of 3.7, 1.4 and 1.04, against a target
 of 1.2. The cause was not traced, and no pacing beyond that of the file writers was tried.
 
 A backup then read from the replicas in slot 0, which could share the leader's machine. It now asks that machine last, and
@@ -49,3 +49,43 @@ On an idle 8-core VM, with the target on the cluster's disk:
 
 The first version decompressed each block of the record, compressed it again and paused for 1 ms, and its JVM had no
 SHA-256 intrinsic. The three changes were not timed alone. All but the last run can include a wait for a checkpoint.
+
+## Details at `5c76bcc3`
+
+A backup has every request and the clients' password hashes, but neither the keys nor `DIR/archive`. Two parts come from
+the local machine:
+
+- `clients/`. A copy of that directory may have missed a revocation. So **a restore creates the clients only if a gateway ran from
+  `DIR` during the last backup.** Otherwise the files are saved as `NAME.json.unconfirmed`, and `restore` lists them: copy those that
+  are still valid to `DIR/clients/NAME.json`. What a gateway last confirmed stays in `NAME.json.last-confirmed`. Deleted clients and replaced passwords are collected in `NAME.json.revoked`, and are not
+  saved again while that file exists.
+- The `pre-upgrade` directories. After an upgrade from 0.1.0, back up once on a sequencer's machine. While the two
+  days begin before the audit record, `backup` and `restore` replay that log, and require it to continue into the record.
+
+It changes no file of the backup, which may be read-only. It fails if the audit record of the last two trading days is
+incomplete, corrupt or partly of another history. With `--accept-audit-gap` it then restores the state, and only the rows
+after the last gap. A killed `restore` leaves a directory `*.incomplete-restore` in or beside `DIR`, which its repetition deletes.
+
+`rebuild` applies the audit record to the backup, which must therefore be no older than that record, and
+compares the digests with the logged ones. It then stops what `up` started here and installs the snapshot, which the
+other two replicas copy. It adds files to the backup, which still restores the same state, and refuses a stage that has an active replica.
+
+The backup may be from before an upgrade, but the cluster must have completed that upgrade.
+
+With `--from-copy`, an old copy of `DIR` replaces the backup. It needs a replica of the lost stage and of each stage
+before it, and uses their newest intact common checkpoint. The audit record since then must fit into `java.io.tmpdir`.
+
+### Cost
+
+While requests arrive, a backup reads snapshots at under 50 MB/s and the audit record at under 100 MB/s, and avoids the
+leader's machine. The feed's benchmark measures its effect on latency. With 17,000,000 requests
+(830 MB) on an idle 8-core VM, single runs took 18 s for the first backup, 1.3 s for a repetition, 12 s for `restore`
+and 23 s for `rebuild`. Those runs checked only the checksums of the audit record, not its hash chain.
+
+### Backups
+
+`partition-N/` has a directory with one snapshot for each stage, and `sequencer/` with the audit record and
+`restore-point`. That file is the sequencer's snapshot, which names the stages' digests, and is replaced after them.
+`first-retained-sequence` names the oldest row that a sequencer still had, from which `restore` copies the record.
+`restore` ignores `clients/NAME.json.revoked` and `.unconfirmed`, and record files that end in `.abandoned-DIGEST`.
+A `.revoked` file is the concatenation of that client's revoked files.

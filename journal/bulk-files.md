@@ -34,3 +34,20 @@ The four commands ran at once.
 
 The first subscriber for [splits](split-routing.md) collected each read's events in a list. They survived young collections, and the serial collector
 grows the old generation instead of collecting it. Now a single partition's events go straight to the handler, and several partitions' in batches of 512.
+
+## Rates at `5c76bcc3`
+
+On 16 cores shared with the nodes, `replay` validates about 3,000,000 rows/s and sends 1,300,000. On one core, `audit` exports about 700,000 rows/s, and searches
+3,800,000 requests/s with `--account`. `accounts` writes about 1,000,000 rows/s.
+
+## Ambiguous values at `5c76bcc3`
+
+A file may be as a spreadsheet saves it: UTF-8 or UTF-16, separated by commas, tabs or semicolons, with title rows, and
+with any column order and letter case of headers and keywords. Numbers such as `5.00000E+03` and `"1,250,000.75"` are
+accepted. One that may be rounded or ambiguous, such as `1.23E+06` or `"1,234"`, is an error: with an exponent, the
+digits must reach an integer's units and money's fourth decimal, or else reach the cents and end in 00. An ID that looks like a
+reformatted number, such as `1.23457E+11`, `1234.0`, `1 234` or `'123`, is an error too, unless you pass `--exact-ids`. With
+semicolons, a number may have a decimal comma, as in `1.250,00`. With semicolons or tabs, `5.000` is ambiguous, also as an ID. With commas, a row is an error
+if it is also valid with unquoted neighbours joined into one number, as `1,250.00` is under `amount,note`. Quote the first
+of them if they are two values.
+A quoted field must not contain a line that looks like a request. Spaces around an ID are part of it, unless the header has such spaces too.

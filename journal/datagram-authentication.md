@@ -1,6 +1,6 @@
 # Authenticating datagrams
 
-Messages are now also [encrypted](encryption.md), and [formats](../docs/internals/formats.md#packets) has the current envelope.
+Messages are now also [encrypted](encryption.md), and [formats](../docs/internals/protocols.md#encryption) has the current envelope.
 
 ## Problem
 
@@ -74,7 +74,9 @@ tolerate anyway.
 "Expected minus received", as in RTP, counts a reordered datagram as lost until it arrives, and one
 healed partition would look like heavy loss. So a hole counts only after 30 ms, and a gap above 32 never does.
 
-## Reference
+## The design at that time
+
+The manual has the [current one](../docs/internals/protocols.md#packets).
 
 ### Packets
 
@@ -95,7 +97,7 @@ healed partition would look like heavy loss. So a hole counts only after 30 ms, 
 | 37 | | messages | Each has a 1-byte type, a 2-byte length and the body. Type 0 starts the padding |
 | end - 16 | 16 | tag | HMAC-SHA256 of all bytes before it, under `HMAC-SHA256(key, "datagram")`. Or [the HMAC of](bugs/bug-gmac-nonce.md) their AES-256-GMAC, with destination (4 bytes) and counter as the nonce, under `HMAC-SHA256(key, "gmac SOURCE BOOT_ID")` |
 
-The key is the node key between nodes, and otherwise [the client's](../docs/internals/formats.md#packets). Only nodes use GMAC, for packets
+The key is the node key between nodes, and otherwise [the client's](../docs/internals/protocols.md#encryption). Only nodes use GMAC, for packets
 of at least 1,024 bytes to each other.
 
 | Endpoints | Meaning |

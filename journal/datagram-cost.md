@@ -110,7 +110,7 @@ round, three alternating runs:
 The second socket saves a third of the time, but waits for one particular sender, needs a timer for that sender's
 crash, and gains nothing while receivers spin. Risk and reply replicas need two copies in any case.
 
-## Reference
+## The design at that time
 
 ### System calls
 

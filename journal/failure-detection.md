@@ -164,7 +164,7 @@ At first any node with low disk space refused orders, to keep that disk from fil
 anything. Now a low disk refuses only when a majority depends on it. The price: that disk can fill completely, and if a peer then fails
 too, no reserve is left for cancels.
 
-## Reference
+## The design at that time
 
 ### Ejection
 

@@ -85,7 +85,7 @@ The killed process took 77 and 93 ms to exit. The kernel unmaps its memory befor
 the refused connection comes so late. Rejected: a margin of 20 ms instead of 60 when the TCP probe is unanswered too. It would
 save about 15 ms after a kill and 40 ms after a pause, but any 25 ms stall of a virtual machine would then change the view.
 
-## Reference
+## The design at that time
 
 ### Fault testing
 

@@ -1,6 +1,6 @@
 # Fuzzing
 
-The first two [targets](#reference) covered only what clients send. Random bytes cannot test
+The first two [targets](#the-design-at-that-time) covered only what clients send. Random bytes cannot test
 messages between nodes or files: a tag or checksum rejects them, and an isolated decoder has no oracle but
 an exception. So `messages` and `files` alter the real traffic and files of a simulated cluster, whose
 checkers judge the result. They know no layout, and needed no change when the formats were rewritten.
@@ -53,7 +53,7 @@ Each ran twice for 180 s under Jazzer, from one random input, on a busy 8-core V
 | 552cfc17 | 28,271 | 69,011 | 6,099 | 31,129 |
 | 83baf2e4 | 23,004 | 60,998 | 5,144 | 29,682 |
 
-## Reference
+## The design at that time
 
 | Target | Input | Requirement |
 |---|---|---|

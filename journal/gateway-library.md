@@ -74,7 +74,7 @@ third.
 Before release 4346c72, the same benchmark gave 850,000-1,052,000 requests/s at 306-395 ns of CPU time each for `Gateway`,
 and 677,000-788,000 at 865-1,191 ns for `GatewayClient`. With one outstanding request the p50 was 0.39-0.58 ms.
 
-## Reference
+## The design at that time
 
 ### Sessions
 

@@ -43,7 +43,7 @@ A restarted risk replica used to replay from its own snapshot. That path is gone
 
 Filling a cluster with 200,000,000 requests takes over 8 minutes at 400,000/s, and three copies of the index. So the benchmark generates one index
 in about 90 s, and hard-links it into each new cluster. The replicas then share its page cache, which `COLD_CACHE` empties every second.
-[The docs](../docs/internals/storage.md#benchmarks) have the result on a quiet host. That run had one view change without a fault, which was not traced.
+[The docs](stage-costs.md#the-stages-alone-at-5c76bcc3) have the result on a quiet host. That run had one view change without a fault, which was not traced.
 
 Three earlier runs on a host with heavy steal refused requests: they held 285,000/s with full snapshots, 298,000/s with that build and no open orders, and 385,000/s with incremental
 snapshots and a restart. The builds also differed in the data path, so these runs do not show the snapshots' effect on latency.
@@ -67,7 +67,7 @@ They are now in slabs. That was reasoned; in one run each, the worst second of a
 In two such runs just after a restart with a large index, on saturated cores, all risk replicas had pauses of 250 to 490 ms during
 a collection. Those did not recur with the collector's log on, and are not traced.
 
-## Reference
+## The design at that time
 
 ### Risk tables
 

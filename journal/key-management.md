@@ -62,3 +62,24 @@ on that one disk synced their key files, and polling threads were blocked for up
   its last message, and the command does not count an outage. A subscriber that is cut off for those 3 s still needs a copy of its file.
 - Gateways that share datagrams use one key from all of theirs, and an envelope cannot name 255 issues. So a range has only first issues, and each
   message is checked by its gateway. A range with a revoked member cannot form the next generation's key, and its process must restart.
+
+## Details at `5c76bcc3`
+
+Run `./orderpipe rotate-keys DIR`, but not during a `split` or `standby`. It takes about 4 s. At 400,000 requests/s,
+`benchmarks/run-rotation 3 4` refused none, and the slowest took 61 ms.
+
+1. It installs a new node key on every machine.
+2. It activates that. Each `keys` directory with `node.key` gets all new keys. Running gateways and subscribers fetch
+   theirs, and rewrite their files. Revoked holders get none.
+3. It retires the old keys, 3 s after their last use.
+
+While a whole machine is down, or a client keeps its old key, it exits with 1 before step 3. Repeat it later, or pass
+`--force`, and then copy `node.key` to that machine before `up`. Holders that were not running need a copy of their file, from
+`issue-key`. Backups contain no keys, so older ones still restore.
+
+A FIX or HTTP client holds only a password. It has 192 random bits, so an unsalted SHA-256 hash
+suffices to store it. The gateway's log never quotes a received message.
+
+A client's key is `HMAC-SHA256(node key, "client N")`, with ` issue I` appended after a revocation. The feed is client 1065, but its first key is
+`HMAC-SHA256(operator key, "feed")`. A key file has 64 hexadecimal digits, or after a change the lines `principal N`, `issue I`,
+`key GENERATION HEX`, for the nodes `table HEX` with the revocations, and `end`.

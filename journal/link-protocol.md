@@ -56,7 +56,9 @@ for everything got twice its budget in bytes on the wire.
 | A lost last message leaves no gap (JGroups 1904) | `repairsLostLastBatchOnIdleLink` |
 | Messages behind a gap are queued without limit (QuickFIX/J 477) | `boundsWindowOfStalledConsumerAndCatchesUpLater`, and `BatchWindowTest` |
 
-## Reference
+## The design at that time
+
+The manual has the [current one](../docs/internals/protocols.md#links-between-groups).
 
 ### Links
 

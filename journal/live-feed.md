@@ -102,3 +102,25 @@ Both JVMs shared one core. In the last row, the main job also had a stall of 107
 Two streams had a slightly lower lag than three, perhaps because all threads shared one core. Three were kept: they need no rule for replacing
 a failed sequencer, and still leave a choice while one is down. The cost is that a live subscriber counts at every sequencer. So a partition
 streams to 2 subscribers instead of 6, and serves 8 live ones instead of 30. Two more table entries are reserved for backups and refilling peers.
+
+## Details at `5c76bcc3`
+
+An up-to-date subscriber takes the first copy of each decision from all three sequencers, which stream to two
+subscribers while the others fetch. A sequencer serves eight, so beyond that they use fewer sequencers each, up to 24 per
+partition. One that is catching up uses one sequencer, and turns to the next after 250 ms of
+silence. If all three have moved while it was away, it needs a `cluster.toml` with a current address.
+
+### Speed
+
+    benchmarks/run-lan 3 4 'benchmarks/run-feed $CLUSTER 400000 5 15'
+
+This runs the standard load on emulated servers with a subscriber, then also with a backup, and then
+with neither. The table has the p99 of three runs, in ms.
+
+| | Subscriber | Subscriber and backup | Neither | Target |
+|---|---|---|---|---|
+| Requests | 2.37, 1.80, 2.17 | **4.53**, 1.98, 2.19 | 3.28, 1.87, 1.85 | 1.2 times that with neither. Missed once |
+| The subscriber's lag behind the gateway | 0.39, 0.34, 0.37 | 1.00, 0.34, 0.35 | | 1 ms |
+
+A subscriber reads the history at 1,800,000 to 2,900,000 events/s. The journal has runs on
+2-core servers.

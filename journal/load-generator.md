@@ -114,7 +114,7 @@ Of 66 spreadsheet variants of a sample file, one was misread silently: a space a
 each ID. Padding is now ignored if the header has it. Exponents, thousands separators and title rows are
 rejected with their cause; a spreadsheet that writes an exponent has usually rounded the value.
 
-## Reference
+## The design at that time
 
 ### Figures
 

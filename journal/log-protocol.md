@@ -102,7 +102,9 @@ Three runs on an 8-core VM, with all three members on its one disk:
 | The start of three synchronous writes, to the end of the second | 0.31-0.35 | 0.58-0.91 |
 | A request's arrival, to its commit, at 400,000 requests/s | 0.58-0.61 | 1.7-2.1 |
 
-## Reference
+## The design at that time
+
+The manual has the [current one](../docs/internals/replicated-log.md).
 
 ### Commit
 

@@ -149,7 +149,9 @@ threads the group takes 1.1 to 1.3 cores at 400,000 requests/s: 0.26 for context
 0.25 for MACs and copies, 0.05 for notifying the device, and nothing else above 0.02. Omitting the
 proof record changed nothing measurable (1.28 against 1.31 cores), and the hash chain takes 0.01.
 
-## Reference
+## The design at that time
+
+The manual has the [current one](../docs/internals/formats.md#log-files).
 
 ### Files
 
@@ -178,3 +180,16 @@ A restart verifies and delivers the log from the *resume point*, which is the st
 it is read; a donor then sends that snapshot instead. Segments before the base
 are recycled or deleted once all segments together exceed `log_retention_mib`; later ones never are.
 `LogAudit.readEntries` reads and verifies the committed entries of all retained segments.
+
+## Details at `5c76bcc3`
+
+A sequencer's proof directory also holds `data-directory`, with the real path in UTF-8, and, between `trust-disk` and the
+next start, the empty `log-trusted`. `slot-table-N.partial` reserves the space for the next slot table. A replica's `witness`
+holds a log index, its digest and a CRC-32C, and then the cluster ID and the partition, which older files lack. Its `reserve`
+is scratch space, whose content no restart reads.
+
+An entry's payload is a batch of records. The highest byte of its first sequence number is its
+version, which is 0 in the entries of releases before 0.4.0.
+
+During a split, `data/pending-split` holds its `SplitPlan`, and is named `cancelled-split` while a cancelled child is deleted.
+`data/requested-split` holds the plan of a `split` command that has not returned.

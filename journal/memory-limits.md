@@ -40,3 +40,25 @@ A spare's first node also kept the whole machine as its share. All figures here 
 - The sessions' queues count against the heap, but not against the machine. Gateways that `resize` adds count from the next start.
 
 The limit later followed the [smallest replica](bugs/bug-smallest-risk-replica.md), and one that is [too small for the state](bugs/bug-risk-memory-shortage.md) waits instead of crashing.
+
+## Bounds inside a node
+
+These bounds cause waits or retransmissions, and never change an answer.
+
+| Subject | Bound |
+|---|---|
+| Cache of recent log entries | 16 MiB |
+| Entries for the audit record and the feed | 8 MiB, or up to 44 while the writer is behind |
+| Log entries in flight to a follower, or buffered after a gap | 8,192 |
+| Sequencer snapshots that await a stable checkpoint | 16 |
+| Batches ahead of a stage's second-fastest replica | 2 MiB or 2,048 batches |
+| Retransmission ring; receive window | `ring_mib`, or down to 16 MiB with little memory; four times the ring |
+| The ring of a sequencer or order replica | 6 s of the highest rate so far: from `ring_mib`, or half of it for a sequencer, up to 8 times `ring_mib` if the machine has the memory |
+| Retransmission to one receiver | 48 MiB/s, or 16 to an ejected node |
+| Incomplete packets | 1,024 of up to 64 KiB, for 500 ms |
+| Replay windows | 2,048 datagrams, for 16 streams per sender, or 512 of all operators |
+| Remembered TCP requests, until the challenge changes | 4,096, or 10 s |
+| Spare UDP sockets, for sends beside a full buffer | 256 |
+| Digest samples awaiting comparison | 1,021 batches |
+| Pending file reads | 64 |
+| Files waiting for the disk | 2 per table of the index, and 7 for each of the two logs of decisions |

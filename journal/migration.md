@@ -73,3 +73,21 @@ Afterwards each release refused all four roles' directories or the configuration
 
 - The audit's replay of `pre-upgrade` directories stays in `server/audit`, which uses the migration and so cannot be used by it.
 - The memory budget reserves nothing for the old index.
+
+## Details at `5c76bcc3`
+
+| Stage | Keeps |
+|---|---|
+| Order | The old index, in files named `legacy/…`, with up to 56 MiB of memory for each of its days and 2.75 bytes per ID, beyond the budget. A day of over 196,608 IDs goes at the fifth `end-of-day` at the latest, unless 0.1.0 or 0.2.0 wrote it |
+| Risk | Everything. Open orders become undated, and expire at the next `end-of-day`, which may be one that fell into the downtime |
+| Reply | The decisions of the two last days for good, in 8 bytes each |
+
+Each of these searches the old index too, which takes about 1 µs. So on the upgrade date, and for undated requests, a partition decides
+at most about 800,000 per second.
+
+A fill names an old open order without `order_day`, or with the upgrade date. If a closed day may have had that order ID too,
+it needs the date, and otherwise gets `order_day_required`. An old FIX OrderID still names exactly its order.
+
+0.1.0 stored only the value of an open order. Such an order has no symbol, side, price or quantity, and every cancel matches
+it. A fill releases its own value, and closes the order only if that equals the remaining one. Until the next `end-of-day`, the IDs
+of that day are taken under every date.

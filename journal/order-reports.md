@@ -62,3 +62,38 @@ twice, and the first copy is reported.
 The gateway repeats a request that an outage has left undecided, and keeps it in a file. The first design looked an old order up, and rejected it if it was absent.
 That rejection is not durable: a resend through a second gateway could still execute the order. Now an order that is 30 s old is resent with a flag, and the order stage
 records `request_expired` under its key unless it has a decision.
+
+## Details at `5c76bcc3`
+
+- Text(58) has the reason. An OrderID is `date-number-ClOrdID` or `date/NAME/ClOrdID`, with 0 for
+  an undated order. In a status, a rejection or a repeated decision it is `NONE` if the request named the order only by a replace, or a closed undated one. A decision's
+  ExecID(17) is `partition-sequence-history_id`, whose last part changes with a restore or promotion.
+- A repeated decision has the original ExecID and PossResend=Y. If the order has changed since, it has ExecType Order
+  Status, and the current OrdStatus(39), LeavesQty and CumQty.
+- A rejection's OrdStatus is that of the order that it names: 8 if there is none, and A if that is unknown. So
+  recognize a rejection by its ExecType.
+- OrdStatus 3 is the status `closed`, or in a cancel's rejection that of an OrderID whose date is no longer
+  kept. A status request with such an OrderID gets `unknown: day_expired`. So it is for a closed undated order while a
+  dated one with its ClOrdID is open.
+- A report that states an order's status follows that order's earlier changes. Reports of different orders can overtake each other.
+- The cluster keeps an order's symbol and side only while it is open; in a later answer they are `[N/A]` and 7. Where a required
+  quantity is no longer kept, it is 0, and Text says `not stored: CumQty(14) AvgPx(6)`. A status request then gets a
+  BusinessMessageReject with the status in its Text.
+
+A client that cancels or replaces another's order gets only the pending and the final report of that request.
+A closed order stays closed, and keeps its OrdStatus through late fills and busts. Where one request changes many orders, each ExecID ends in `-` and the order's sequence number.
+A client's kill switch is reported when its last step has finished, or before an order's late fill. A header repeats the routing fields of the order, or after a restart of the gateway those of the Logon.
+
+### Pending reports
+
+After the Text `pending`, the venue's answer gives the final report. For an order that the gateway does not follow, that is an Order Status report, up to 1 s later.
+After `refused` or `unknown`, the report's quantities mean nothing, and the
+gateway repeats the request until it is decided, ahead of the session's later requests. After a restart of the gateway it continues at the next Logon, also with a reset.
+An order or replace that is still undecided 30 s after its pending report is no longer executed: it gets its earlier decision, or the durable rejection `request_expired`.
+
+### Mass status
+
+Send an OrderMassStatusRequest with MassStatusReqType(585) 7, or 1 with Symbol, and optionally Account and Side. In FIX 4.2, send an OrderStatusRequest with OrderID(37) `*`.
+Each open order of the client, and each closed or rejected one that the gateway still has, gets an Order Status report. The list includes every decision before the request, and an order that
+changes meanwhile can appear twice. A report with OrderID `NONE` ends it, which has the Text `end of N status reports`, and in 4.4 TotNumReports(911) and LastRptRequested(912).
+If the gateway cannot start within 30 s, the answer is a BusinessMessageReject with reason 4.

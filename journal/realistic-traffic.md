@@ -51,3 +51,12 @@ repeated their merges and verified their files. The verification lasted 3 minute
 
 Not built: a filter of 128 MiB per day, over 256 runs instead of 64. It would save one probe of 110 ns per day's index on average, and two at 200,000,000 IDs.
 But it takes 192 MiB more per replica, and a load would have to add up to four times as many keys to it.
+
+## Details at `5c76bcc3`
+
+A cycle is a third of the run, and at most 8,000,000 requests. With any traffic, `--end-of-day-at S` expires the open orders after S measured seconds.
+
+`brokerage` has 31% orders, 28% cancels, 4% replaces, 33 to 36% venue events, 1% retries, and 10,000 reference prices a second, but at most 3%.
+Its named cash accounts, one for each numbered one, trade 5,000 Zipf-distributed symbols, with short sales, market orders, fractions and options.
+Venue confirmation and every control are on, but the limits of duplicates, rate, group and firm are never reached.
+It needs the operator key, cannot be shared, and leaves its instruments listed, so the cluster then rejects other symbols than those of `bench`.

@@ -149,3 +149,19 @@ The healthy machines were slowed by the emulation, not by the protocol:
 
 What remains is that an answer needs both machines, so a stall of either is no longer hidden. That begins with the outage, not with the rejoin.
 A transfer reached only 210 of its 268 MB/s, because a chunk that started late lost its time. It now keeps up to 10 ms of credit.
+
+## Durations at `5c76bcc3`
+
+`LATE_DAY=DIR ID_COUNT=50000000 benchmarks/run-restart 3 4 'kill empty all'` stops machines for 5 s, on
+emulated 4-core servers with 10,000,000 open orders and over 50,000,000 IDs. These are the seconds from their start until all
+nodes are active, at 400,000 requests/s with the data on tmpfs. The first run had a busy host, and the second a saturated one:
+
+| Fault | Seconds | Target |
+|---|---|--:|
+| A follower's machine is killed | 11.6, 13.1 | 5 |
+| It returns with empty disks | 17.6, over 19 | 15 |
+| All are killed: until requests are served | 6.8, 12.3 | 5 |
+
+With a small state the first takes 7.4 to 8.6 s. A rejoin is bound by processor time, 40% of it for compiling.
+Where all three servers share one disk, a copy to empty disks delays the other two: at 560,000 requests/s they have refused requests.
+A replica fetches about 30 bytes per missed request, and with an empty disk its whole state.

@@ -67,7 +67,7 @@ file. Otherwise the whole chain is read, which overwrites every row. Either way 
 | Coalescing the stream to a recovering machine for 10 ms | It would save an estimated 0.7 cores, but a copy may be deferred by only 2 ms |
 | Deferring index merges and the audit record's copy until the machine is active | About 2 CPU seconds, which is within the noise of a few runs. It is the next step |
 
-## Reference
+## The design at that time
 
 ### Duration
 
@@ -81,7 +81,7 @@ saturates, at 75,000 requests/s with 6,400,000 open orders and about 40,000,000 
 | Term | Value |
 |---|---|
 | Start, checkpoint | 1.4 to 2.1 s, 0.2 to 0.9 s |
-| Missing bytes | About 30 per request since its last checkpoint, plus up to 38 MB; with an empty disk, the [whole state](../docs/internals/storage.md#sizing) |
+| Missing bytes | About 30 per request since its last checkpoint, plus up to 38 MB; with an empty disk, the [whole state](request-index.md#sizing) |
 | Preload | 0.4 to 0.7 s per million open orders, or 0.03 to 0.08 s per million IDs. With an empty disk it follows the first copy |
 | Load | 0.3 s per million open orders; 0.6 s for an order replica |
 | Compilation, including that replay | 1 to 4 s |

@@ -132,7 +132,7 @@ Not built: serving before the cold index files are local. The time to become act
 size, but old retries would need remote reads, and an "active" replica would depend on its peers. Also not built:
 stopping the live stream during the first round, which would free about 10 MB/s here.
 
-## Reference
+## The design at that time
 
 ### Checkpoints
 
@@ -243,3 +243,52 @@ During the first pass `status` shows `files to verify: N`. Wait for that to end 
 | `snapshot_{served_bytes,failed_requests}_total` | As a donor |
 | `corrupt_snapshots_total`, `failed_recoveries_total` | Loads that failed although all files existed, and attempts in which all sources failed |
 | `unverified_files`, `scrub_{passes,failures}_total` | The verification passes |
+
+## Details at `5c76bcc3`
+
+### Checkpoints
+
+A **checkpoint** is a log entry at which every node takes a snapshot in the background. The
+leader issues one every 5 s while anything is logged, or sooner after `checkpoint_interval_requests`. It becomes
+**stable** when two nodes of every group hold it with equal digests. Replicas keep the last two stable checkpoints, and
+the log is kept from the older one, so it grows while none becomes stable.
+
+Replicas also keep the last two checkpoints that an absent sequencer knew, so that its log stays
+usable if the other two are destroyed. A replica deletes those once its free
+space falls below twice `min_free_disk_mib`.
+
+### Rejoin and rewind
+
+A replica that was only paused keeps its state, and catches up from the retransmission rings of the group before it.
+
+A restarted replica **rejoins** while its two peers keep answering. It reads its local snapshot while the leader issues
+a new checkpoint, fetches the missing files from both peers, verifies the state, and applies the stream that it has
+buffered. The transfer takes up to 256 MiB/s, and slows down while requests queue. Until it is readmitted, the replica gets
+one coalesced copy of the stream, as a sequencer does while it is over 256 entries behind. The replica defers large index merges, and is live only once it holds the stable checkpoint or a newer one is stable.
+
+With fewer than two working replicas, copying the survivor would make one computation count twice. So the leader
+**rewinds**: all nine replicas load the stable checkpoint, and the sequencers replay up to one checkpoint interval.
+Requests are refused meanwhile.
+
+### Verification of stored files
+
+A load checks only the footers of old index and decision files, and each lookup checks the block that it reads. After
+catching up, or in an outage, a replica verifies those files at up to 250 MB/s, and again at 4 MiB/s an hour after each pass. It fetches a
+file from a peer if that is corrupt, missing, or unreadable twice within a second. An unreadable file is kept until then,
+and is tried again if no peer has it. A replica whose data directory disappears exits, and its supervisor restarts it.
+So does one that has free space but could write no checkpoint for 15 s, once both peers have stored another. It does not start
+while it cannot write a file, so a spare takes its slot.
+
+During the first pass the replica serves requests, and `status` shows `files to verify: N`. It is `recovering` meanwhile, unless
+both peers hold the stable checkpoint and have verified it. So you can erase one disk of a stage whenever all three replicas are
+`active`. Moves wait for the verification by themselves.
+
+### Full disks
+
+New orders are refused once two disks of a group have less than `min_free_disk_mib`. The leader then writes its log only every 20 ms.
+If another program fills both completely, cancels continue in preallocated space:
+
+| Group | Space | Lasts for |
+|---|---|---|
+| Sequencers | The log's unused segments: 64 MiB, and up to `log_retention_mib` | 5 minutes per 64 MiB, but at most until 32 MiB of decisions wait for the audit record |
+| Order, reply | The buffers, and the file `reserve`: at least half of the snapshot's size, from 16 to 512 MiB | 2,500,000 to 17,000,000 cancels |

@@ -111,7 +111,9 @@ socket and a tree of deadlines serve all partitions. With 250 partitions such a 
 One sender thread submits 99% of the requests within 0.9 ms of their time. Two took 1.3 ms, and raised
 the p50 from 2.0 to 2.9 ms (one run each).
 
-## Reference
+## The design at that time
+
+The manual has the [current one](../docs/internals/protocols.md#links-between-groups).
 
 ### Replies
 

@@ -192,14 +192,14 @@ every 4,000,000 IDs.
 | Load of the last snapshot | 12.4 s |
 | Lookups of 200,000 random old IDs after that load, all correct | 50,000/s |
 
-## Reference
+## The design at that time
 
 This describes `202164c2`. [Tables by date](request-identity-by-date.md) and [batches](order-stage-batches.md) changed it later.
 
 ### Request index
 
 A key is 96 bits of SipHash-1-3 over the account and the ID, under a secret from the log. An entry holds the key, the first
-sequence number, a 64-bit fingerprint of the values, and 64 bits of tags for the [optional parts](../docs/reference/requests.md#retries).
+sequence number, a 64-bit fingerprint of the values, and 64 bits of tags for the [optional parts](../docs/concepts/retries.md).
 Two of a day's 1,000,000,000 IDs collide with a probability of 6 x 10^-12.
 
 | Part, per day | Content | Location |
@@ -251,3 +251,45 @@ The first three rows also exist with the prefix `decisions_`.
 | `failures_total` | Failed reads or writes, each followed by a recovery |
 | `locator_memory_bytes`, `locator_resident_bytes` | Memory that counts against the cap, and its highest value since the load |
 | `evictions_total`, `merge_steps_total` | Evicted locator segments of 3 MB, and steps of merges |
+
+## Details at `5c76bcc3`
+
+### Sizing
+
+| Per node | Disk | Memory |
+|---|---|---|
+| Sequencer | The retained log, and the audit record | |
+| Order, per ID | 24.8 bytes; 8 more with a client, or with a cancel's symbol or side | 2.75 bytes, off the heap |
+| Order, per table | Up to 38 MB per kept snapshot | 16 MiB, and up to 168 MiB from three million IDs on |
+| Order, fixed | | 22 MiB |
+| Risk, per open order or funded account | 30 to 45 bytes; two to three times that if many change | 125 or 139 bytes off the heap, and 107 per position; the budget assumes full tables |
+| Reply, per decision | 1 byte; 8 more for an undated request | 0.002 bytes |
+| Reply, fixed | Up to 8 MiB per kept snapshot | 12 to 64 MiB |
+
+An order replica's snapshot has two files per million IDs; Limits has the bound. At 400,000 requests/s it
+makes about 350 disk operations per second, mostly in sequence, so each must take under 2 ms.
+
+### Kept dates
+
+A date gets its table with its first recorded request. It is dropped once two later dates up to the current one have
+tables, unless it is the date that was current before. So there are usually two, and a third shortly before a boundary.
+A request of an unused past date never causes a drop, and gets `day_expired` if three dates are kept.
+
+After a clock error, a future date that had requests stays until the calendar has passed it. Beyond
+eight dates, the one farthest from the current date is dropped. A dropped date never takes requests again.
+
+### Undated IDs
+
+The leader logs a capacity of one undated ID per 3 bytes of the smallest order replica's index memory, and
+`status` shows how much is used. Beyond it, an undated request gets `day_required`, but cancels, mass
+cancels and fills may use a further sixteenth. An undated retry of a dated request takes an entry too.
+
+### Disk reads
+
+Cancels and fills find their order in memory at any age. A retry or query reads a file if its table has taken about
+3,000,000 IDs since. So does a fill without `order_day` of so old an order, and a new ID with a probability of 2 in a
+million per million IDs in its table.
+
+A session may cause 100 disk reads per second, plus one in 200 requests. Beyond that, it delays only itself: its requests wait at the leader
+while other sessions pass them, and it gets 1,250 reads/s from disk or 25,000 from the page cache. While over 256 of its
+requests wait, it gets up to 25,000 such requests per second from either.

@@ -40,10 +40,43 @@ A status may be arbitrarily old, and the reverted cluster may have a lower view 
 "the leader lacks my request" nor the view proves a loss. A committed log that is long enough and lacks the request does, at any age.
 A short log needs a timeout, which must follow one fixed sequence number: under load, every status is older than the newest reply.
 
-## Reference
+## The design at that time
 
 [The second design](bugs/bug-reverted-machine.md) replaced the rules above for counting the replicas' answers.
 
 A gateway compares the sequencers' committed state with its own confirmed replies. It closes itself with
 `decisions_lost` if the log lacks them although it is long enough, or if a serving leader's log stays too short
 for 3 s. The cluster takes no notice of that.
+
+## Details at `5c76bcc3`
+
+### Reverted machines
+
+The snapshot of a virtual machine reverts the proof together with the disk. So each replica is a **witness**: it tells
+the sequencers the newest entry that it knows to be committed, and keeps that entry in `data/NAME/witness`. A log that lacks the
+entry of any witness does not serve. It also reports its last entry before each silence of 100 ms, until a leader has compared that.
+Entries that the log has already trimmed cannot be compared.
+
+A witness is *stale* after its start, and after a pause or a forward step of its clock of over 2 s, until a serving
+leader has confirmed it. That normally takes 0.1 s. A sequencer that was paused or cut off for over 1 s joins its view
+again, as after a restart. If a peer remembers a restart or pause that the sequencer has forgotten, it recovers from
+both peers, as after a reboot.
+
+| Sequencers that start a view | They also need |
+|---|---|
+| All three | Nothing |
+| Two | Two witnesses of one stage that are not stale |
+| Two, of which one was restarted, paused or cut off | The same, and the clocks of those witnesses must agree within 2 s |
+
+So the crash of one machine, and then a restart or pause of another sequencer, needs no operator if the two
+remaining clocks agree. **But while one of
+three machines is down, a restart or long pause of all nodes of another stops the partition,** until the first machine
+returns or you trust the disks. No node can tell that from a revert.
+
+One revert leaves no trace on any running node. It takes all of these at once:
+
+- The machine resumes from a memory snapshot, together with one replica of each stage.
+- The third sequencer's machine has missed the lost entries, and the machine that holds them is down.
+- The snapshot is less than 2 s old, or the third machine's clock is behind by as much as the resumed one.
+
+Only a gateway that received a lost decision then notices, and stops with `decisions_lost`.

@@ -169,7 +169,7 @@ A C probe of the disk, with spinning writers of 16 KiB, gave these p50 / p99 in 
 
 So neither another interface nor shorter frames would shorten a write. Pausing between a spinner's polls, for the sake of a sibling hardware thread, gained nothing either.
 
-## Reference
+## The design at that time
 
 ### Rounds
 

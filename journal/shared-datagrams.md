@@ -55,7 +55,7 @@ No Java method had over 4.5%, and the hash routines of the tags had 3.6%. So GMA
 On the same cluster, one run each: 3 rows took 1.3 s, and 5,060,000 rows that were all due at once 13.9 s, with start-up,
 validation and warm-up. A profile of the validation has no method over 8%, so the parser was left alone.
 
-## Reference
+## The design at that time
 
 ### Gateway ranges
 

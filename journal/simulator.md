@@ -170,7 +170,7 @@ A regression seed's history changes with any timing, so each product bug needs a
 
 Seeds 115, 1415, 1760 and 415,424 were defects of the test code.
 
-## Reference
+## The design at that time
 
 ### The simulator
 

@@ -69,7 +69,9 @@ clients had only the initial configuration.
 | The spares restart without shared memory, and the three initial hosts are gone | `status` and `account` answer in 1 s |
 | Idle supervisor | 69 MB, and 0.9% of a core when it still polled every 100 ms; it now polls every 2 s |
 
-## Reference
+## The design at that time
+
+The manual has the [current one](../docs/internals/protocols.md#packets).
 
 ### Spare machines
 
@@ -147,3 +149,24 @@ is `HMAC-SHA256(key, "slot datagram")`. An address is 16 bytes of IPv6 or mapped
 | 4 `HostResponse` | Supervisor to leader | Nonce (8), node count (4), reserved (1) |
 | 5 `ReplaceRequest` | Operator to sequencers | Nonce (8), the leader's single-use token (8), node index (1), host (18) |
 | 6 `ReplaceResponse` | Leader to operator | Nonce (8), next token (8), verdict (1) |
+
+## Details at `5c76bcc3`
+
+### When a slot may move
+
+A new node is its group's one faulty disk until it is active. So a slot moves only while both other nodes of the group
+are caught up, and `replace` waits for that and for these conditions:
+
+| Slot | Condition |
+|---|---|
+| A sequencer | Both peers hold the audit record through the stable checkpoint, and have verified it |
+| A running sequencer | Neither peer is low on disk space |
+| A replica | A peer holds the stable checkpoint, and has verified its files |
+| A running replica | Both peers have verified their files. Neither is low on disk space, unless this replica is too |
+
+Two dead replicas of a stage are replaced in turn, if the third holds that checkpoint. A new sequencer votes only after
+both peers have durably fenced the old one, so the two can never both form a majority. Sequencers reserve the disk space for
+that, and every other move takes effect even if it cannot be stored.
+
+Two dead sequencers cannot be replaced, because no entry can be committed. The same holds if one is dead and another
+reboots before the move, which then needs `trust-disk`.

@@ -153,7 +153,7 @@ the timer now, and three runs took 31.5 to 32.1 s. In two of them the slot went 
 With two busy spares and an idle one, each a 4-core VM, three slots went to one spare each. A spare whose newest node was starting counted as
 saturated, so all three tied. That now applies only without a free core, and in one more run all three slots went to the idle spare.
 
-## Reference
+## The design at that time
 
 ### Slow machines
 

@@ -87,7 +87,7 @@ above, a machine with eight nodes used 1.1 GiB. 100 connected gateways raise a s
 On 4 cores, 75 s after the warm-up, nodes had an RSS of 167 to 198 MB, of which 50 MB are shared files. Without the warm-up, a reply node had 105 MB.
 A node that becomes idle after load keeps its tables, and so can stay above 150 MB. With more than two cores, it returns its retransmission
 ring within four minutes, and with the `shared` profile its unused heap. With `dedicated` it keeps its largest heap, for an RSS of 320 to 380 MiB after the
-warm-up, because [committing it again](heap-commits.md) delays requests; `-XX:+ZUncommit` in `jvm_options` returns it. [Storage](../docs/internals/storage.md#sizing) has the
+warm-up, because [committing it again](heap-commits.md) delays requests; `-XX:+ZUncommit` in `jvm_options` returns it. [Storage](request-index.md#sizing) has the
 disk and memory per request, and [Configuration](../docs/reference/configuration.md) the limits that bound them.
 
 Provide spares for the largest failure domain: one for every `max_nodes_per_spare` nodes in it. On one core, four

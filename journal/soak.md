@@ -68,7 +68,7 @@ loop, log write time, cache misses and reclaimed pages.
 
 ## The run at full rate
 
-[At 400,000/s](../docs/internals/storage.md) after these changes, the last minute's p99 was 1.11 times the second minute's. The two worst
+[At 400,000/s](request-index.md#sizing) after these changes, the last minute's p99 was 1.11 times the second minute's. The two worst
 minutes had the slowest log writes, and one of them the most steal. A single run cannot show that the changes caused the gain.
 
 Three roles are flat. The order replicas grew by 35 MiB from minute 2, of which 21 are heap, against 83 MiB before. The

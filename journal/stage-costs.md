@@ -134,3 +134,29 @@ as much, and an overloaded replica stayed overloaded. Profiles of such a replica
 | **And the plan and the locators' negative results are kept** | 6.4 |
 
 What is kept is that certain runs lack a key, which no later insert, flush or merge can change.
+
+## The stages alone at `5c76bcc3`
+
+    benchmarks/run-storage order DIR 10000000 24000000 --order-only --requests-per-day 4000000
+
+This times the order stage on one thread, with its digests and snapshots, on [standard traffic](../docs/reference/load.md#traffic). These
+are the medians of three runs on an AMD EPYC virtual machine, whose host was contended for the highest figure of each row.
+
+| Case | ns per request |
+|---|---|
+| The fifth day | 218, 363, 216 |
+| With only the C1 compiler, as on one core | 437, 732, 435 |
+| `all-types` | 286, 463, 303 |
+
+In single runs on a Xeon, undated requests took as long as dated ones, and a quarter longer beside two kept dates. The
+time rose by a fifth to a half with up to 200,000,000 IDs in a table, and halved with `--plan-ahead`, which is how a node with a spare
+core works. Background threads took another 280 ns per new ID. Starting a snapshot takes the polling thread about 0.13 ms.
+
+    benchmarks/run-storage risk DIR --accounts 10000000 --open-orders 10000000
+
+Without `--order-only`, the first command gave 168 to 181 ns for the risk stage and 39 to 43 for the reply stage, in three runs on that EPYC machine.
+This one adds the reply datagrams, which take about 35 ns more. On a contended Xeon, 10,000,000 accounts and open orders took the risk stage 1.7
+times as long as the defaults, and `--brokerage` 3.5 times.
+
+`benchmarks/run-storage index` measures the index alone, and `benchmarks/run-soak` a long run. `benchmarks/run-late-day`
+compares the standard traffic with old cancels, old retries, and a late day of 200,000,000 IDs and 10,000,000 open orders.

@@ -58,3 +58,14 @@ apart, and the same holds for the digest in a feed position. So timelines appear
 
 `scripts/simulate --scenario switchover` has both sites report to the same checkers. `PromotionSimulationTest` checks the invariants across forks, and
 that a gateway lists exactly what it lost. `StandbyProcedureTest` follows the manual.
+
+## Details at `5c76bcc3`
+
+Once the lag is under 0.5 s, the primary logs a **seal**, after which it decides nothing. The standby copies that, and starts a new **timeline**.
+`east` becomes its standby. Gateways keep their sessions, subscribers keep their positions, and retries get their original decisions. Requests wait for up to 2 s before they are refused.
+A client may start from either directory while that site runs. The command is safe to repeat.
+
+**While the sites cannot reach each other, the old primary keeps deciding** for the gateways that reach only it, and those decisions
+are lost too. So stop it if you can, or set a limit. Once it hears of the promotion it seals itself, for good. A gateway that has seen the new timeline
+accepts no answer of the old one. To use that site again, keep its directory as the record of what was lost, and run `down east`,
+`standby west east-2` and `up east-2`. `promote` refuses a site that has heard of its removal or replacement.

@@ -10,7 +10,7 @@ from record_files import Violation, read_samples
 
 MIB = 2**20
 # The defaults in docs/reference/configuration.md, docs/operating/deployment.md and
-# docs/internals/storage.md.
+# journal/request-index.md.
 IDLE_NODE_MIB = 150
 RING_MIB = 64
 RECEIVE_WINDOW_MIB = 256

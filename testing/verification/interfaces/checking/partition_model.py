@@ -1,4 +1,4 @@
-"""The identity rule of docs/reference/requests.md, applied to the audit's rows."""
+"""The identity rule of docs/concepts/retries.md, applied to the audit's rows."""
 
 import dataclasses
 from typing import NamedTuple

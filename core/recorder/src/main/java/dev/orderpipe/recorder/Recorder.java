@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a sequencer's audit record, and serves the feed from it. It runs on the sequencer's polling
- * thread, which only copies entries and sends the live streams; docs/operating/audit.md describes
+ * thread, which only copies entries and sends the live streams; journal/audit-record.md describes
  * the design.
  */
 public final class Recorder implements Agent, AuditLog, MessageHandler {

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Follows docs/internals/recovery.md and docs/operating/audit.md for erased disks and full audit
+ * Follows docs/operating/outages.md and docs/operating/audit.md for erased disks and full audit
  * records.
  */
 class DiskProcedureTest {

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows the table "When the group does not start" of docs/internals/replicated-log.md. */
+/** Follows "When the sequencers do not start" in docs/operating/outages.md. */
 class RecoveryProcedureTest {
   private static final List<String> HOSTS = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
   private static final String UNSAFE_LOGS = "Two or more logs are unformatted, old or corrupt";

@@ -154,13 +154,13 @@ public final class WitnessCheck {
     if (contradictions.isEmpty()) {
       LOG.warn(
           "Waiting for the third sequencer, or for two current replicas of one stage; see"
-              + " docs/internals/replicated-log.md");
+              + " docs/operating/outages.md");
       return;
     }
     context.countEvent("log_contradicted_views_total");
     LOG.error(
         "{} replicas have received entries that this log of {} entries lacks, so a sequencer's disk"
-            + " was reverted: {}. Start all three sequencers; see docs/internals/replicated-log.md",
+            + " was reverted: {}. Start all three sequencers; see docs/operating/outages.md",
         contradictions.size(),
         context.getLog().getLastIndex(),
         contradictions);

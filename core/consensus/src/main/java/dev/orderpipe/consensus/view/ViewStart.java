@@ -95,8 +95,7 @@ public final class ViewStart {
     }
     MemberStatus best = LogSelection.selectBestLog(voters);
     if (best == null) {
-      LOG.error(
-          "Two or more logs are unformatted, old or corrupt; see docs/internals/replicated-log.md");
+      LOG.error("Two or more logs are unformatted, old or corrupt; see docs/operating/outages.md");
       context.countEvent("log_unsafe_quorums_total");
       return Step.DONE;
     }

@@ -12,7 +12,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.function.Function;
 
-/** When a slot may move, and where to. docs/operating/replacement.md gives the reasons. */
+/** When a slot may move, and where to. journal/slot-replacement.md gives the reasons. */
 final class ReplacementRules {
   private final ClusterHealth health;
   private final FailureDomains domains;

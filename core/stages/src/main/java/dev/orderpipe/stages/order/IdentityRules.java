@@ -14,7 +14,7 @@ import dev.orderpipe.storage.index.RequestIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Classifies a request as new, retry or conflict; {@code docs/reference/requests.md} states the
+ * Classifies a request as new, retry or conflict; {@code docs/concepts/retries.md} states the
  * rules. The request's epoch day is the ID of its table in the index, so undated requests share the
  * table 0. A record whose output is not replaced reaches the risk stage as planned.
  */

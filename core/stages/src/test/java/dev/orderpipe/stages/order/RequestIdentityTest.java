@@ -4,7 +4,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 /**
- * The identity rule of {@code docs/reference/requests.md}. {@link IdentityTable} describes the
+ * The identity rule of {@code docs/concepts/retries.md}. {@link IdentityTable} describes the
  * columns.
  */
 class RequestIdentityTest {

@@ -14,8 +14,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The identity rule of {@code docs/reference/requests.md}, over plain values. It shares no code
- * with the order stage, and forgets no key, so it finds a second execution at any age.
+ * The identity rule of {@code docs/concepts/retries.md}, over plain values. It shares no code with
+ * the order stage, and forgets no key, so it finds a second execution at any age.
  */
 final class IdentityModel {
   /** What the reply stage answered. {@code originalSequence} is 0 unless it is a duplicate. */

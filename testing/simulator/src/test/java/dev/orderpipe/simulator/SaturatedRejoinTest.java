@@ -14,12 +14,16 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SaturatedRejoinTest {
   private static final int TIMEOUT_SECONDS = 15;
+
+  private static long ejectingCostNs;
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster;
@@ -39,9 +43,24 @@ class SaturatedRejoinTest {
     machine = cluster.getMachine(leader.getPeer(0).replicaIndex());
   }
 
-  @Test
-  void machineWithSpareCapacityRejoins() {
-    assertThat(restartMachine(50_000)).isEmpty();
+  /** Uses its own cluster, because an ejection for lag postpones later readmissions. */
+  @BeforeAll
+  static void measureEjectingCost() throws IOException {
+    ejectingCostNs = new SaturatedRejoinTest().increaseCostUntilEjection();
+  }
+
+  /** A cost per datagram that ejects a member exceeds every cost that the machine sustains. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejoinEndsAtAPermanentCostThatEjectsAMember(boolean erasesDisks) {
+    machine.forEach(SimulatedNode::losePower);
+    if (erasesDisks) {
+      machine.forEach(node -> node.getDataDisk().erase());
+    }
+    simulation.runFor(Duration.ofSeconds(4));
+
+    assertThat(restartMachine(ejectingCostNs)).isEmpty();
+    assertThat(cluster.getLoad().getRefusedCount()).isZero();
   }
 
   /** A cold JVM is that much slower, and its backlog grows until its code is compiled. */
@@ -56,10 +75,10 @@ class SaturatedRejoinTest {
     assertThat(cluster.getLoad().getRefusedCount()).isZero();
   }
 
-  /** At 50 us per datagram, the machine is ejected for lag even without a restart. */
+  /** At 60 us per datagram, the machine is ejected for lag even without a restart. */
   @Test
   void machineThatBarelySustainsTheLoadRejoinsAndStays() {
-    assertThat(restartMachine(40_000)).isEmpty();
+    assertThat(restartMachine(50_000)).isEmpty();
 
     for (int i = 0; i < 5; i++) {
       simulation.runFor(Duration.ofSeconds(1));
@@ -76,6 +95,27 @@ class SaturatedRejoinTest {
     assertThat(listEjectedNodes(cluster)).hasSameSizeAs(machine);
   }
 
+  /** Returns the cost per datagram at which the first node of the machine is ejected. */
+  private long increaseCostUntilEjection() {
+    for (long costNs = 50_000; ; costNs += 10_000) {
+      cluster.getHost(machine.getFirst()).getCore().setDatagramCostNs(costNs);
+      if (waitForEjectionCount(count -> count > 0, /* timeoutSeconds= */ 3)) {
+        return costNs;
+      }
+    }
+  }
+
+  private boolean waitForEjectionCount(IntPredicate condition, int timeoutSeconds) {
+    long deadlineNs = simulation.getNowNs() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
+    while (!condition.test(listEjectedNodes(cluster).size())) {
+      if (simulation.getNowNs() >= deadlineNs) {
+        return false;
+      }
+      simulation.runFor(Duration.ofMillis(100));
+    }
+    return true;
+  }
+
   /** Returns the nodes that are not readmitted within the timeout. */
   private List<NodeId> restartMachine(long datagramCostNs) {
     machine.forEach(SimulatedNode::crash);
@@ -84,9 +124,7 @@ class SaturatedRejoinTest {
 
     cluster.getHost(machine.getFirst()).getCore().setDatagramCostNs(datagramCostNs);
     machine.forEach(SimulatedNode::startIfDown);
-    for (int i = 0; i < TIMEOUT_SECONDS && !listEjectedNodes(cluster).isEmpty(); i++) {
-      simulation.runFor(Duration.ofSeconds(1));
-    }
+    waitForEjectionCount(count -> count == 0, TIMEOUT_SECONDS);
     return List.copyOf(listEjectedNodes(cluster));
   }
 }

@@ -1,9 +1,11 @@
 package dev.orderpipe.cli.traffic;
 
+import dev.orderpipe.io.system.disk.WriteBackPacer;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.Closeable;
 import java.io.FileNotFoundException;
 import java.io.FileOutputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -17,6 +19,7 @@ import java.nio.file.Path;
 final class OutputFile implements Closeable {
   private final Path path;
   private final FileOutputStream stream;
+  private final WriteBackPacer pacer;
   private boolean deletesOnClose;
 
   /** Throws {@link CommandException} if {@code path} is not writable. */
@@ -28,6 +31,7 @@ final class OutputFile implements Closeable {
     } catch (FileNotFoundException e) {
       throw CommandException.forBadInput("cannot open " + e.getMessage());
     }
+    pacer = new WriteBackPacer(path);
   }
 
   /** Discards the earlier content. */
@@ -36,11 +40,18 @@ final class OutputFile implements Closeable {
     if (Files.isRegularFile(path)) {
       stream.getChannel().truncate(0);
     }
-    return stream;
+    return new FilterOutputStream(stream) {
+      @Override
+      public void write(byte[] source, int offset, int length) throws IOException {
+        stream.write(source, offset, length);
+        pacer.recordWrite(length);
+      }
+    };
   }
 
   @Override
   public void close() throws IOException {
+    pacer.close();
     stream.close();
     if (deletesOnClose) {
       Files.deleteIfExists(path);

@@ -4,11 +4,13 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.orderpipe.io.system.disk.WriteBackPacer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,6 +28,7 @@ final class SortedSpool implements Closeable {
   private static final int CHUNK_BYTES = 4 << 20;
 
   private final FileChannel file;
+  private final WriteBackPacer pacer;
   private final ByteBuffer chunk = ByteBuffer.allocate(CHUNK_BYTES);
   private final ByteBuffer sortedChunk = ByteBuffer.allocate(CHUNK_BYTES);
   private final IntArrayList recordOffsets = new IntArrayList();
@@ -35,9 +38,10 @@ final class SortedSpool implements Closeable {
   private boolean wasAppendedInOrder = true;
 
   SortedSpool() throws IOException {
-    file =
-        FileChannel.open(
-            Files.createTempFile("orderpipe-", ".spool"), READ, WRITE, DELETE_ON_CLOSE);
+    Path path = Files.createTempFile("orderpipe-", ".spool");
+    // The channel unlinks the file at once.
+    pacer = new WriteBackPacer(path);
+    file = FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE);
   }
 
   /** Appends the remaining bytes of {@code content}, at most {@link #MAX_RECORD_BYTES}. */
@@ -74,13 +78,14 @@ final class SortedSpool implements Closeable {
 
   @Override
   public void close() throws IOException {
+    pacer.close();
     file.close();
   }
 
   private void writeChunk() throws IOException {
     ByteBuffer records = wasAppendedInOrder ? chunk.flip() : sortChunk();
     while (records.hasRemaining()) {
-      file.write(records);
+      pacer.recordWrite(file.write(records));
     }
     if (wasAppendedInOrder) {
       lastWrittenKey = lastAppendedKey;

@@ -35,23 +35,33 @@ class ChannelFile implements DiskFile {
 
   @Override
   public void read(long position, byte[] target, int offset, int length) throws IOException {
-    for (int readBytes = 0; readBytes < length; ) {
-      ByteBuffer buffer = getTransferBuffer(length - readBytes);
-      int count = readChannel.read(buffer, position + readBytes);
-      if (count < 0 || (buffer.hasRemaining() && position + length > getLength())) {
-        throw new EOFException(path + " has no " + length + " bytes at position " + position);
+    ByteBuffer buffer = TransferBuffers.acquireBuffer();
+    try {
+      for (int readBytes = 0; readBytes < length; ) {
+        resetBuffer(buffer, length - readBytes);
+        int count = readChannel.read(buffer, position + readBytes);
+        if (count < 0 || (buffer.hasRemaining() && position + length > getLength())) {
+          throw new EOFException(path + " has no " + length + " bytes at position " + position);
+        }
+        buffer.get(0, target, offset + readBytes, count);
+        readBytes += count;
       }
-      buffer.get(0, target, offset + readBytes, count);
-      readBytes += count;
+    } finally {
+      TransferBuffers.releaseBuffer(buffer);
     }
   }
 
   @Override
   public void write(long position, byte[] source, int offset, int length) throws IOException {
-    for (int writtenBytes = 0; writtenBytes < length; ) {
-      ByteBuffer buffer = getTransferBuffer(length - writtenBytes);
-      buffer.put(0, source, offset + writtenBytes, buffer.limit());
-      writtenBytes += writeChannel.write(buffer, position + writtenBytes);
+    ByteBuffer buffer = TransferBuffers.acquireBuffer();
+    try {
+      for (int writtenBytes = 0; writtenBytes < length; ) {
+        resetBuffer(buffer, length - writtenBytes);
+        buffer.put(0, source, offset + writtenBytes, buffer.limit());
+        writtenBytes += writeChannel.write(buffer, position + writtenBytes);
+      }
+    } finally {
+      TransferBuffers.releaseBuffer(buffer);
     }
   }
 
@@ -114,9 +124,7 @@ class ChannelFile implements DiskFile {
     }
   }
 
-  private static ByteBuffer getTransferBuffer(int remainingBytes) {
-    return TransferBuffers.getBuffer()
-        .clear()
-        .limit(Math.min(remainingBytes, TransferBuffers.CAPACITY_BYTES));
+  private static void resetBuffer(ByteBuffer buffer, int remainingBytes) {
+    buffer.clear().limit(Math.min(remainingBytes, TransferBuffers.CAPACITY_BYTES));
   }
 }

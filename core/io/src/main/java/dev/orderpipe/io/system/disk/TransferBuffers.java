@@ -1,59 +1,42 @@
 package dev.orderpipe.io.system.disk;
 
 import dev.orderpipe.io.Disk;
-import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One native buffer per thread, aligned for direct I/O. Only a garbage collection would free the
- * buffer of an ended thread, so the next new thread takes it over.
+ * A pool of native buffers, aligned for direct I/O. It grows to the number of concurrent reads and
+ * writes, which is far below the number of threads. It has no lock, because a latency-critical
+ * thread must not wait for a worker in the idle class.
  */
 final class TransferBuffers {
   static final int CAPACITY_BYTES = 1 << 20;
 
-  /** An ended thread still refers to its task, and so to everything that the task used. */
-  private record Lease(WeakReference<Thread> owner, ByteBuffer buffer) {
-    Lease(ByteBuffer buffer) {
-      this(new WeakReference<>(Thread.currentThread()), buffer);
-    }
+  /** The collector frees any further buffer. */
+  private static final int MAX_FREE_COUNT = 64;
 
-    boolean isExpired() {
-      Thread thread = owner.get();
-      return thread == null || !thread.isAlive();
-    }
-  }
-
-  /** As many as threads have ever used a buffer at the same time. */
-  private static final List<Lease> LEASES = new ArrayList<>();
-
-  private static final ThreadLocal<ByteBuffer> BUFFER =
-      ThreadLocal.withInitial(TransferBuffers::leaseBuffer);
+  private static final AtomicReferenceArray<@Nullable ByteBuffer> FREE_BUFFERS =
+      new AtomicReferenceArray<>(MAX_FREE_COUNT);
 
   private TransferBuffers() {}
 
-  /** Returns the calling thread's buffer. */
-  static ByteBuffer getBuffer() {
-    return BUFFER.get();
-  }
-
-  private static ByteBuffer leaseBuffer() {
-    synchronized (LEASES) {
-      for (int i = 0; i < LEASES.size(); i++) {
-        Lease lease = LEASES.get(i);
-        if (lease.isExpired()) {
-          LEASES.set(i, new Lease(lease.buffer()));
-          return lease.buffer();
-        }
+  static ByteBuffer acquireBuffer() {
+    for (int i = 0; i < MAX_FREE_COUNT; i++) {
+      ByteBuffer buffer = FREE_BUFFERS.get(i);
+      if (buffer != null && FREE_BUFFERS.compareAndSet(i, buffer, null)) {
+        return buffer;
       }
     }
-    // The allocation is slow, and so holds no lock that a latency-critical thread could wait for.
-    ByteBuffer buffer =
-        ByteBuffer.allocateDirect(CAPACITY_BYTES + Disk.BLOCK_SIZE).alignedSlice(Disk.BLOCK_SIZE);
-    synchronized (LEASES) {
-      LEASES.add(new Lease(buffer));
+    return ByteBuffer.allocateDirect(CAPACITY_BYTES + Disk.BLOCK_SIZE)
+        .alignedSlice(Disk.BLOCK_SIZE);
+  }
+
+  static void releaseBuffer(ByteBuffer buffer) {
+    for (int i = 0; i < MAX_FREE_COUNT; i++) {
+      if (FREE_BUFFERS.compareAndSet(i, null, buffer)) {
+        return;
+      }
     }
-    return buffer;
   }
 }

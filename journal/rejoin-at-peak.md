@@ -165,3 +165,15 @@ nodes are active, at 400,000 requests/s with the data on tmpfs. The first run ha
 With a small state the first takes 7.4 to 8.6 s. A rejoin is bound by processor time, 40% of it for compiling.
 Where all three servers share one disk, a copy to empty disks delays the other two: at 560,000 requests/s they have refused requests.
 A replica fetches about 30 bytes per missed request, and with an empty disk its whole state.
+
+## Why the fixed schedule failed on time
+
+Two runs of its first 70 s had delays of 50 to 113 ms about every 10 s, with or without a fault. `long-cycles` named the disk on all sequencers at once, and `/proc/diskstats`,
+sampled every 20 ms, showed 50 to 130 MB of writes at each of them.
+
+| Violation | Cause | Change |
+|---|---|---|
+| P6, 108 and 112 ms | Linux writes a dirty file back after 30 s, all at once. `replay`'s spool and results are on the disk that holds all three servers' images, so the stalls came at 5, 36 and 67 s, and at 31 and 62 s | `replay` starts the write-back of both after every 256 KiB. That also helps a cluster that shares its machine |
+| `old-disk` was 1.9 and 9.0 s late | The emulation's copy shares its blocks, so each later sync adds an entry to the journal of XFS. The next mount waits for the disk once per entry: 1.1 and 2.5 ms each, in two trials | The loop device is buffered during that mount: 0.16 and 0.29 ms. The faults are unchanged |
+
+Deleting the data was the first suspect for `old-disk`, and takes 1 ms. The other stalls came from other programs' files, which nothing in the product can pace.

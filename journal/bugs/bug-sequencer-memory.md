@@ -36,3 +36,10 @@ The fixed schedule later found 465 MiB, in the only sequencer that had run since
 
 So only the heap had room. At 75,000 requests/s, 64 MiB hold 16 s, although 6 s suffice at every higher rate. A sequencer's ring now starts at half of `ring_mib`, and grows as before.
 A quarter would not outlast an isolation of 6 s. The warm-up alone peaks at 386 to 409 MiB, of which 55 are the compilers' scratch memory.
+
+## The warm-up's transfer buffers
+
+The next run found 446 MiB. Native memory tracking showed 51 MiB of direct buffers in a sequencer that had warmed up, and 13 in a restarted one. `TransferBuffers` gave each thread 1 MiB,
+and kept it for a later thread. The private nodes have about 38 workers, and no later thread needed their buffers. The earlier guess, that the code of four roles made the difference, explains only 5 MiB.
+
+A read or write now borrows a buffer from a pool without a lock, so a process has as many as it has concurrent transfers. `TransferBuffersTest.idleThreadsHoldNoNativeMemory` tests that.

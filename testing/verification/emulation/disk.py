@@ -44,8 +44,11 @@ class Disk:
         os.close(descriptor)
 
     def remount(self):
+        """After a copy, each sync adds a journal entry, whose replay would wait for the disk."""
         run_command("umount", self.mount_point)
+        run_command("losetup", "--direct-io=off", self.device)
         self._mount()
+        run_command("losetup", "--direct-io=on", self.device)
 
     def limit_operations(self, per_second):
         """0 removes the limit."""

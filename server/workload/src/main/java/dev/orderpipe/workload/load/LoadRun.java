@@ -276,7 +276,7 @@ public final class LoadRun {
       senders.add(
           new LoadSender(state, loop.getGateways(), routing.createCursor(senders.size()), startNs));
       senders.getLast().skipCancelsOfRefusedOrders();
-      loop.startInBackground(senders.getLast());
+      loop.startInBackground(senders.getLast(), senders.size() - 1, loops.size());
     }
     return startNs;
   }

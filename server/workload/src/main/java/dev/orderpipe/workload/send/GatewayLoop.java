@@ -5,6 +5,7 @@ import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.io.LongCycle;
 import dev.orderpipe.io.LongCycleLog;
 import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.io.system.scheduling.ThreadAffinity;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.tuning.HostInspector;
@@ -23,6 +24,7 @@ public final class GatewayLoop implements AutoCloseable {
 
   private final SystemEnvironment environment;
   private final GatewayGroup gateways;
+  private final boolean sharesHostWithNodes;
   private CompletableFuture<?> backgroundRun = CompletableFuture.completedFuture(null);
   private volatile boolean isClosing;
 
@@ -49,6 +51,7 @@ public final class GatewayLoop implements AutoCloseable {
       accesses.add(new ClusterAccess(config, id, directory.getKeyFiles().readClientKey(id)));
     }
     long localNodeCount = HostInspector.countNodesOnThisHost(config);
+    sharesHostWithNodes = localNodeCount > 0;
     environment = new SystemEnvironment(HostInspector.THIS_HOST.selectPolling(localNodeCount + 1));
     try {
       gateways = new GatewayGroup(environment, accesses, settings, tick, sharesSockets);
@@ -90,9 +93,20 @@ public final class GatewayLoop implements AutoCloseable {
   }
 
   public void startInBackground(RequestSource source) {
+    startInBackground(source, /* threadIndex= */ 0, /* threadCount= */ 1);
+  }
+
+  /**
+   * Starts one of {@code threadCount} senders. On a machine without nodes they get disjoint
+   * processors, because the kernel wakes several on one, and separates them only at its next tick.
+   */
+  public void startInBackground(RequestSource source, int threadIndex, int threadCount) {
     gateways.setSource(source);
     Runnable loop =
         () -> {
+          if (!sharesHostWithNodes && threadCount > 1) {
+            ThreadAffinity.restrictToShare(threadIndex, threadCount);
+          }
           while (!source.isFinished() && !isClosing) {
             runCycle();
           }

@@ -54,7 +54,10 @@ public final class DiskAffinity {
   }
 
   private static void excludeThread(int threadId) {
-    ThreadAffinity.setMask(
-        threadId, removeProcessors(ThreadAffinity.getMask(threadId), DISK_PROCESSORS));
+    BitSet allowed = ThreadAffinity.getMask(threadId);
+    // Writing an unchanged mask could undo a concurrent change by that thread.
+    if (allowed.intersects(DISK_PROCESSORS)) {
+      ThreadAffinity.setMask(threadId, removeProcessors(allowed, DISK_PROCESSORS));
+    }
   }
 }

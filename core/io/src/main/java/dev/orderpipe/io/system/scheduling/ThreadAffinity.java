@@ -32,6 +32,25 @@ public final class ThreadAffinity {
     return () -> setMask(CURRENT_THREAD, previousMask);
   }
 
+  /**
+   * Restricts the calling thread to its share of this process's processors, so that {@code
+   * threadCount} threads never wait for each other. Does nothing if there are too few processors.
+   */
+  public static void restrictToShare(int threadIndex, int threadCount) {
+    if (INITIAL_MASK.cardinality() >= threadCount) {
+      setMask(CURRENT_THREAD, selectShare(INITIAL_MASK, threadIndex, threadCount));
+    }
+  }
+
+  static BitSet selectShare(BitSet allowed, int threadIndex, int threadCount) {
+    int[] processors = allowed.stream().toArray();
+    BitSet share = new BitSet();
+    for (int index = threadIndex; index < processors.length; index += threadCount) {
+      share.set(processors[index]);
+    }
+    return share;
+  }
+
   static BitSet getInitialMask() {
     return (BitSet) INITIAL_MASK.clone();
   }

@@ -28,6 +28,14 @@ class ThreadAffinityTest {
     }
   }
 
+  @Test
+  void sharesAreDisjointAndCoverAllProcessors() {
+    BitSet allowed = BitSet.valueOf(new long[] {0b1101_1010});
+    assertThat(ThreadAffinity.selectShare(allowed, 0, 3).stream()).containsExactly(1, 6);
+    assertThat(ThreadAffinity.selectShare(allowed, 1, 3).stream()).containsExactly(3, 7);
+    assertThat(ThreadAffinity.selectShare(allowed, 2, 3).stream()).containsExactly(4);
+  }
+
   private static String readChildProcessMask() throws IOException {
     Process child = new ProcessBuilder("grep", "Cpus_allowed_list", "/proc/self/status").start();
     try (BufferedReader output = child.inputReader()) {

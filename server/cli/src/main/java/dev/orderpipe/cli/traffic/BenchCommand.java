@@ -113,7 +113,7 @@ public final class BenchCommand implements Callable<Integer> {
     if (plan.warmUpSeconds() == 0
         && plan.createSchedule().getRequestCount() >= Replay.MIN_WARM_UP_ROWS
         && shareOptions == null) {
-      SenderWarmUp.warmUpProcess(config);
+      SenderWarmUp.warmUpProcess(config, plan.traffic(), plan.sharesSockets());
     }
     ProgressPrinter progress = new ProgressPrinter(output);
     try {

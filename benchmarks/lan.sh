@@ -27,6 +27,8 @@ run_on() {
 mkdir -p /run/netns
 mount -t tmpfs none /run/netns
 ip link add switch mtu "$mtu" up type bridge
+# A switch has no firewall, whose hooks would run on the sender's core.
+[[ ! -d /proc/sys/net/bridge ]] || echo 0 >/proc/sys/net/bridge/bridge-nf-call-iptables
 hosts=()
 for index in $(seq 0 "$server_count"); do
   ip netns add "machine-$index"

@@ -17,8 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
 final class RequestSender {
   private static final int MAX_DATAGRAMS_PER_ROUND_TRIP = 8;
 
-  /** From all gateways. More would overflow the socket of a leader that is already slow. */
-  private static final int LEADER_DATAGRAMS_PER_ROUND_TRIP = 160;
+  /** From all gateways. More would saturate a small leader; see journal/fleet.md. */
+  private static final int LEADER_DATAGRAMS_PER_ROUND_TRIP = 128;
 
   private static final int MAX_MESSAGES_PER_CYCLE = 32;
   private static final long MAX_RETRANSMISSION_TIMEOUT_NS = 200_000_000;

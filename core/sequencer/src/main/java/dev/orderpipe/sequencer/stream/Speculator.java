@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class Speculator implements EntryHandler {
   /** Per second. From here on the leader nears its capacity, of which speculation takes a tenth. */
-  private static final long MIN_PAUSING_RATE = 1_400_000;
+  static final long MIN_PAUSING_RATE = 1_400_000;
 
   private static final long NONE = 0;
 

@@ -94,7 +94,7 @@ The [model of all rules](trading-model.md) keeps an object per open order, which
 | The model | 450 ns |
 | The model, loading the accounts, orders and list neighbours of 32 requests together | 360 ns |
 
-So it checks about 2,500,000 standard or 1,100,000 brokerage requests a second while they are sent. Faster runs rely on the history of up to 67,000,000 answers.
+So it checks about 2,500,000 standard or 1,100,000 brokerage requests a second while they are sent. Faster runs rely on the history, which holds up to 536,000,000 answers above 1,000,000/s, and otherwise 67,000,000.
 
 ## Request files
 
@@ -140,7 +140,7 @@ The last line of the output has `key=value` pairs:
 ### What is checked
 
 The checker shares no decision code with the stages, and fails the run at the first violation. It checks
-a run of 1,000,000 to 67,000,000 requests after the last answer, so that it takes no CPU time from a
+a run of at least 1,000,000 requests that fits the history after the last answer, so that it takes no CPU time from a
 cluster on the same machine. Other runs, and those whose answers could exceed half of the heap, are
 checked as they proceed.
 
@@ -161,4 +161,4 @@ unresolved for 30 s beyond its timeout, and sending pauses after one has been un
 
 The model starts from the accounts' current state and follows the trading day and the limit of open orders. It does
 not know other clients, kill switches or order limits, so these make a run fail. The generator and
-the checker need 16 bytes per unchecked answer, at most 1 GiB, and a quarter of a byte per request.
+the checker need 16 bytes per unchecked answer, at most 1 GiB (8 GiB above 1,000,000/s), and a quarter of a byte per request.

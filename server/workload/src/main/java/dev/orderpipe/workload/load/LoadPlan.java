@@ -34,6 +34,12 @@ public record LoadPlan(
   private static final int MIN_HISTORY_LIMIT = 1 << 20;
   private static final int MAX_HISTORY_LIMIT = 1 << 26;
 
+  /** Per second. A checker that runs during a faster load takes cores that the senders need. */
+  private static final int MAX_CONCURRENT_CHECK_RATE = 1_000_000;
+
+  /** Replaces {@link #MAX_HISTORY_LIMIT} above that rate. It is the most that one array holds. */
+  private static final int MAX_FAST_HISTORY_LIMIT = 1 << 29;
+
   public LoadPlan {
     phases = List.copyOf(phases);
     if (countRequests(0, phases) == 0
@@ -79,15 +85,22 @@ public record LoadPlan(
    * window.
    */
   public History createHistory() {
+    return new History(
+        createSchedule().getRequestCount(), selectHistoryWindow(Runtime.getRuntime().maxMemory()));
+  }
+
+  int selectHistoryWindow(long maxHeapBytes) {
     long requestCount = createSchedule().getRequestCount();
     // The capacity is rounded up to a power of two.
-    long fittingCount = Runtime.getRuntime().maxMemory() / 4 / History.BYTES_PER_ANSWER;
-    long limit = Math.clamp(fittingCount, MIN_HISTORY_LIMIT, MAX_HISTORY_LIMIT);
-    long window =
-        requestCount <= limit
+    int limit =
+        Math.clamp(
+            maxHeapBytes / 4 / History.BYTES_PER_ANSWER,
+            MIN_HISTORY_LIMIT,
+            getPeakRate() > MAX_CONCURRENT_CHECK_RATE ? MAX_FAST_HISTORY_LIMIT : MAX_HISTORY_LIMIT);
+    return (int)
+        (requestCount <= limit
             ? requestCount
-            : Math.min((long) getPeakRate() * HISTORY_SECONDS, limit);
-    return new History(requestCount, (int) window);
+            : Math.min((long) getPeakRate() * HISTORY_SECONDS, limit));
   }
 
   private static List<Phase> prependWarmUp(int warmUpSeconds, List<Phase> phases) {

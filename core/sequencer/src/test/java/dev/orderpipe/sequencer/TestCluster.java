@@ -32,7 +32,7 @@ import java.util.function.BooleanSupplier;
 /** Three production sequencers on simulated I/O, in front of three {@link FakeChain}s. */
 final class TestCluster {
   static final LinkSettings LINK = LinkSettings.DEFAULTS.withCapacity(1 << 20, 1 << 20, 32);
-  static final SequencerSettings SETTINGS = createSettings(LINK);
+  static final SequencerSettings SETTINGS = createSettings(LINK, /* speculates= */ false);
 
   record Member(
       NodeId id,
@@ -51,7 +51,11 @@ final class TestCluster {
   }
 
   TestCluster(LinkSettings sequencerLink) throws IOException {
-    settings = createSettings(sequencerLink);
+    this(sequencerLink, /* speculates= */ false);
+  }
+
+  TestCluster(LinkSettings sequencerLink, boolean speculates) throws IOException {
+    settings = createSettings(sequencerLink, speculates);
     for (NodeId id : NodeId.getGroup(Role.SEQUENCER)) {
       SimulatedDisk data = simulation.createDisk();
       LogDisks.format(data);
@@ -85,7 +89,7 @@ final class TestCluster {
         .isTrue();
   }
 
-  private static SequencerSettings createSettings(LinkSettings link) {
+  private static SequencerSettings createSettings(LinkSettings link, boolean speculates) {
     return SequencerSettings.createDefault(
             new PartitionSettings(0, 1, 10, 10),
             Limits.getMaxPayloadBytes(Limits.MIN_DATAGRAM_BYTES),
@@ -96,7 +100,7 @@ final class TestCluster {
             1 << 30,
             null,
             /* sharedClock= */ false,
-            /* speculates= */ false)
+            speculates)
         .withCheckpointInterval(Duration.ofSeconds(10));
   }
 

@@ -93,7 +93,8 @@ public final class GatewayClient implements AutoCloseable {
 
   /**
    * Reads all pages of the account's open orders, and returns them by sequence number. The future
-   * fails with a {@link QueryException} if a page is not accepted.
+   * fails with a {@link QueryException} if a page is not accepted. The feed library's {@code
+   * OrderIdReader} finds their IDs.
    */
   public CompletableFuture<List<OrderState>> listOpenOrders(long account) {
     return new OpenOrderReader(

@@ -208,6 +208,10 @@ class BrokerInterfacesTest {
             http.getJson("/v1/accounts/" + account + "/orders", 200)
                 .findValuesAsText("open_quantity"))
         .containsExactlyInAnyOrder("10", "10", "250");
+    assertThat(
+            http.getJson("/v1/accounts/" + account + "/orders?cursor=0&ids=true", 200)
+                .findValuesAsText("id"))
+        .containsExactlyInAnyOrder("GTC", "DAY", "CHANGED");
 
     http.postJson("/v1/reference-prices", "{'prices':{'IBM':'184.000125'}}", 200);
     cluster.runCommand("end-of-day").assertExitCode(0);

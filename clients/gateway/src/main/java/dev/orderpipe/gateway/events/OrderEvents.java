@@ -12,7 +12,9 @@ import dev.orderpipe.protocol.partition.PartitionMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -188,6 +190,24 @@ public final class OrderEvents {
         }
       }
       return orders;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Returns the IDs of the open orders that {@code viewer} covers, by sequence number. Blocks. */
+  public Map<Long, String> findOpenOrderIds(OrderViewer viewer, long account) {
+    Map<Long, String> ids = new HashMap<>();
+    OrderEvent order = new OrderEvent();
+    lock.lock();
+    try {
+      for (long key : book.index.listOpenKeys(account)) {
+        book.readEvent(book.index.findOffset(key), order);
+        if (viewer.coversOrder(order.clientHash, account)) {
+          ids.put(order.orderSequence, order.id.toString());
+        }
+      }
+      return ids;
     } finally {
       lock.unlock();
     }

@@ -4,7 +4,6 @@ import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
-import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.orderpipe.gateway.auth.Client;
@@ -39,6 +38,7 @@ public final class ApiHandler {
   private final Executor diskExecutor;
   private final SharedPipeline pipeline;
   private final OrderEvents events;
+  private final OrderIdFinder idFinder;
   private final Response description;
 
   /**
@@ -51,6 +51,7 @@ public final class ApiHandler {
     this.clients = clients;
     this.diskExecutor = diskExecutor;
     this.pipeline = pipeline;
+    idFinder = new OrderIdFinder(events, diskExecutor);
     try (InputStream input = ApiHandler.class.getResourceAsStream("openapi.yaml")) {
       String text = new String(Objects.requireNonNull(input).readAllBytes(), UTF_8);
       description = new Response(HTTP_OK, "application/yaml", text, Map.of());
@@ -113,7 +114,8 @@ public final class ApiHandler {
           () -> runStep(responder, () -> startStream(request, login.client(), responder)));
       return;
     }
-    Operation operation = routeOperation(request, new Operations(pipeline, login.client()));
+    Operation operation =
+        routeOperation(request, new Operations(pipeline, idFinder, login.client()));
     operation
         .calls()
         .submitCalls(
@@ -131,13 +133,7 @@ public final class ApiHandler {
   }
 
   private void startStream(ApiRequest request, Client client, Responder responder) {
-    try {
-      responder.sendStream(
-          new EventStream(request, client, events, clients.getRegistry(), pipeline));
-    } catch (IOException e) {
-      throw new HttpError(
-          HTTP_UNAVAILABLE, "cannot follow this client's orders: " + e.getMessage());
-    }
+    responder.sendStream(new EventStream(request, client, events, clients.getRegistry(), pipeline));
   }
 
   /** Turns an exception of {@code step} into the response. */
@@ -182,7 +178,7 @@ public final class ApiHandler {
     }
     if (path.group(4) != null) {
       return path.group(4).equals("orders")
-          ? operations.listOpenOrders(path.group(1), request.parseCursor())
+          ? operations.listOpenOrders(path.group(1), request.parseOrderListQuery())
           : operations.listPositions(path.group(1), request.parseCursor());
     }
     if (path.group(2) == null) {

@@ -9,8 +9,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.orderpipe.gateway.input.FieldParser;
 import dev.orderpipe.gateway.net.Endpoint;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** The parts of an HTTP request that are read. An absent header is empty. */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared.
@@ -22,6 +25,8 @@ record ApiRequest(
     String lastEventId,
     byte[] body) {
   record Credentials(String name, String password) {}
+
+  record OrderListQuery(long cursor, boolean includesIds) {}
 
   private static final String BASIC_SCHEME = "Basic ";
 
@@ -66,7 +71,7 @@ record ApiRequest(
   }
 
   void checkNoParameters(String advice) {
-    if (hasParameters()) {
+    if (!getQuery().isEmpty()) {
       throw new IllegalArgumentException(
           "unknown query parameter '" + uri.getQuery() + "'; " + advice);
     }
@@ -75,12 +80,25 @@ record ApiRequest(
   /** Parses the only parameter of a search. */
   int parseTradingDay() {
     return FieldParser.parseTradingDay(
-        Submission.TRADING_DAY, getOnlyParameter(Submission.TRADING_DAY));
+        Submission.TRADING_DAY, getOnlyParameter(Submission.TRADING_DAY, getQuery()));
   }
 
-  /** Parses the only parameter of a list. */
+  /** Parses the only parameter of a list of positions. */
   long parseCursor() {
-    String text = getOnlyParameter("cursor");
+    return parseCursor(getQuery());
+  }
+
+  OrderListQuery parseOrderListQuery() {
+    List<String> parameters = new ArrayList<>(List.of(getQuery().split("&", -1)));
+    boolean includesIds = parameters.remove("ids=true");
+    if (!includesIds) {
+      parameters.remove("ids=false");
+    }
+    return new OrderListQuery(parseCursor(String.join("&", parameters)), includesIds);
+  }
+
+  private static long parseCursor(String query) {
+    String text = getOnlyParameter("cursor", query);
     try {
       return Long.parseUnsignedLong(text);
     } catch (NumberFormatException e) {
@@ -89,8 +107,10 @@ record ApiRequest(
   }
 
   /** Returns "0" for an absent parameter. */
-  private String getOnlyParameter(String name) {
-    String query = hasParameters() ? uri.getQuery() : name + "=0";
+  private static String getOnlyParameter(String name, String query) {
+    if (query.isEmpty()) {
+      return "0";
+    }
     if (!query.startsWith(name + "=") || query.contains("&")) {
       throw new IllegalArgumentException(
           "the query must be " + name + "=N, but is '" + query + "'");
@@ -98,8 +118,8 @@ record ApiRequest(
     return query.substring(name.length() + 1);
   }
 
-  private boolean hasParameters() {
-    return uri.getQuery() != null && !uri.getQuery().isEmpty();
+  private String getQuery() {
+    return Objects.requireNonNullElse(uri.getQuery(), "");
   }
 
   /** Returns {@code name:password}, or an empty string if the header is malformed. */

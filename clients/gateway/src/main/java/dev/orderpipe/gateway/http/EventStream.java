@@ -11,7 +11,6 @@ import dev.orderpipe.gateway.events.EventCursor;
 import dev.orderpipe.gateway.events.OrderEvent;
 import dev.orderpipe.gateway.events.OrderEvents;
 import dev.orderpipe.gateway.events.Subscription;
-import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
@@ -47,8 +46,7 @@ final class EventStream {
       Client client,
       OrderEvents events,
       ClientRegistry registry,
-      SharedPipeline pipeline)
-      throws IOException {
+      SharedPipeline pipeline) {
     this.client = client;
     this.events = events;
     this.registry = registry;
@@ -65,7 +63,7 @@ final class EventStream {
     if (!id.matches("[0-9]{1,18}") && (!id.isEmpty() || query.startsWith("after="))) {
       throw new IllegalArgumentException("'" + id + "' is not the ID of an event");
     }
-    subscription = events.subscribeClient(client);
+    subscription = OrderIdFinder.subscribeClient(events, client);
     cursor = events.createCursor();
     isInSnapshot = id.isEmpty() && query.equals("snapshot=true");
     if (isInSnapshot) {

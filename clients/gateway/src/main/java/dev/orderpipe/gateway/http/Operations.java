@@ -21,10 +21,12 @@ import dev.orderpipe.protocol.Outcome;
 import dev.orderpipe.protocol.Reason;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** The operations of {@code openapi.yaml} for one authenticated client. */
-record Operations(SharedPipeline pipeline, Client client) {
+record Operations(SharedPipeline pipeline, OrderIdFinder idFinder, Client client) {
   private static final byte[] EMPTY_BODY = {'{', '}'};
 
   Operation submitRequest(Submission submission, ApiRequest request) {
@@ -80,16 +82,21 @@ record Operations(SharedPipeline pipeline, Client client) {
                 state -> StateJson.formatAccount(account, state, pipeline.getTradingDay(account))));
   }
 
-  Operation listOpenOrders(String accountText, long cursor) {
+  Operation listOpenOrders(String accountText, ApiRequest.OrderListQuery query) {
     long account = parseAccount(accountText);
-    var pages = new OrderCollector(account, cursor);
+    var pages =
+        new OrderCollector(
+            account,
+            query.cursor(),
+            orders ->
+                query.includesIds()
+                    ? idFinder.findIds(client, account, orders)
+                    : CompletableFuture.completedFuture(Map.of()));
     return new Operation(
         pages,
         answer ->
             respondToAccountQuery(
-                account,
-                answer,
-                _ -> StateJson.formatPage("orders", pages.getPage(), StateJson::formatOrder)));
+                account, answer, _ -> StateJson.formatOrderPage(pages.getPage(), pages.getIds())));
   }
 
   Operation listPositions(String accountText, long cursor) {

@@ -8,9 +8,12 @@ import dev.orderpipe.client.Result;
 import dev.orderpipe.gateway.dispatch.DispatchResult;
 import dev.orderpipe.gateway.dispatch.SharedPipeline;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one page of a response with an account's open orders. Used once. */
@@ -19,13 +22,19 @@ final class OrderCollector implements Operation.Calls {
 
   private final long account;
   private final long cursor;
+  private final Function<List<OrderState>, CompletableFuture<Map<Long, String>>> idFinder;
 
   private volatile Page<OrderState> page = new Page<>(List.of(), 0);
+  private volatile CompletableFuture<Map<Long, String>> ids = new CompletableFuture<>();
   private volatile @Nullable DispatchResult lastAnswer;
 
-  OrderCollector(long account, long cursor) {
+  OrderCollector(
+      long account,
+      long cursor,
+      Function<List<OrderState>, CompletableFuture<Map<Long, String>>> idFinder) {
     this.account = account;
     this.cursor = cursor;
+    this.idFinder = idFinder;
   }
 
   /** {@code listener} gets the answer to the last query, or to the first that has failed. */
@@ -34,16 +43,27 @@ final class OrderCollector implements Operation.Calls {
     var _ =
         new OpenOrderReader(next -> submitQuery(pipeline, next), cursor, TARGET_ENTRY_COUNT)
             .readOrders()
-            .whenComplete(
-                (orders, _) -> {
-                  page = orders == null ? page : orders;
-                  listener.accept(Objects.requireNonNull(lastAnswer));
-                });
+            .thenCompose(
+                orders -> {
+                  page = orders;
+                  ids = idFinder.apply(orders.entries());
+                  return ids;
+                })
+            .whenComplete((_, _) -> listener.accept(Objects.requireNonNull(lastAnswer)));
   }
 
   /** Valid after an accepted answer. */
   Page<OrderState> getPage() {
     return page;
+  }
+
+  /** Valid after an accepted answer. Throws the {@link HttpError} of a failed search. */
+  Map<Long, String> getIds() {
+    try {
+      return ids.getNow(Map.of());
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof HttpError error ? error : e;
+    }
   }
 
   private CompletableFuture<Result> submitQuery(SharedPipeline pipeline, long nextCursor) {

@@ -16,6 +16,7 @@ import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.record.Side;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,16 @@ final class StateJson {
           .put("pending_open_quantity", Quantities.toDecimal(order.packedPendingOpenQuantity()));
     }
     return body;
+  }
+
+  static ObjectNode formatOrderPage(Page<OrderState> page, Map<Long, String> idsBySequence) {
+    return formatPage(
+        "orders",
+        page,
+        order -> {
+          String id = idsBySequence.get(order.sequence());
+          return id == null ? formatOrder(order) : formatOrder(order).put("id", id);
+        });
   }
 
   static ObjectNode formatPosition(Position position) {

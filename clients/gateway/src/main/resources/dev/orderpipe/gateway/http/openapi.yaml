@@ -241,9 +241,15 @@ paths:
     get:
       operationId: listOpenOrders
       summary: Read a page of an account's open orders
-      parameters: &listParameters
+      parameters:
         - $ref: "#/components/parameters/Account"
-        - {name: cursor, in: query, description: The previous page's next_cursor, schema: {type: string}}
+        - &cursor {name: cursor, in: query, description: The previous page's next_cursor, schema: {type: string}}
+        - name: ids
+          in: query
+          description: >-
+            Adds the id of each order that /v1/events covers for this client. The gateway then follows the
+            client's orders, and answers 503 if it has not read the earlier ones within 5 s.
+          schema: {type: boolean, default: false}
       responses:
         "200":
           description: The confirmed state
@@ -257,7 +263,9 @@ paths:
     get:
       operationId: listPositions
       summary: Read a page of an account's positions
-      parameters: *listParameters
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - *cursor
       responses:
         "200":
           description: The confirmed state
@@ -568,6 +576,7 @@ components:
       properties:
         status: {type: string, enum: [open, partially_filled, pending_cancel, pending_replace, filled, cancelled, rejected, closed]}
         reason: {type: string, description: That of the order's decision}
+        id: {type: string, description: "Only in a list with ids=true, unless the order has closed meanwhile"}
         sequence: {type: integer, format: int64}
         trading_day: {type: integer, format: int32, description: "That of the order, or 0"}
         filled_quantity: {$ref: "#/components/schemas/Quantity"}

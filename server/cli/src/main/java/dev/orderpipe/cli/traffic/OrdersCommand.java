@@ -9,15 +9,13 @@ import dev.orderpipe.protocol.Prices;
 import dev.orderpipe.protocol.Quantities;
 import dev.orderpipe.protocol.partition.PartitionMap;
 import dev.orderpipe.subscriber.FeedAccess;
+import dev.orderpipe.subscriber.OrderIdReader;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,22 +44,14 @@ public final class OrdersCommand implements Callable<Integer> {
       orders = SingleRequestOptions.awaitList(account, client.listOpenOrders(account));
       map = client.getPartitionMap();
     }
-    Map<Long, String> ids = new HashMap<>();
+    Map<Long, String> ids = Map.of();
     try {
-      Map<Integer, TreeSet<Long>> sequencesByPartition =
-          orders.stream()
-              .map(OrderState::sequence)
-              .collect(
-                  Collectors.groupingBy(
-                      sequence -> map.getLoggingPartition(map.getPartition(account), sequence),
-                      Collectors.toCollection(TreeSet::new)));
-      FeedAccess access = FeedAccess.read(options.getDirectory());
-      for (var entry : sequencesByPartition.entrySet()) {
-        OrderIdReader.readIds(access, entry.getKey(), entry.getValue(), options.getTimeout(), ids);
-      }
+      ids =
+          new OrderIdReader(FeedAccess.read(options.getDirectory()), options.getTimeout())
+              .readIds(map, account, orders.stream().map(OrderState::sequence).toList());
     } catch (IOException e) {
       throw CommandException.forFailure(
-          "some orders are listed without their IDs: " + e.getMessage());
+          "the orders are listed without their IDs: " + e.getMessage());
     } finally {
       for (OrderState order : orders) {
         spec.commandLine()
@@ -69,31 +59,44 @@ public final class OrdersCommand implements Callable<Integer> {
             .println(options.formatFields(describeOrder(order, ids.get(order.sequence()))));
       }
     }
+    if (ids.size() < orders.size()) {
+      spec.commandLine()
+          .getErr()
+          .printf(
+              "The feed no longer retains the IDs of %,d orders.%n", orders.size() - ids.size());
+    }
     return 0;
   }
 
-  private static ObjectNode describeOrder(OrderState order, @Nullable String id) {
+  /** Omits what is not stored: an order of release 0.1.0 has no symbol, side or quantity. */
+  static ObjectNode describeOrder(OrderState order, @Nullable String id) {
     ObjectNode fields =
         JsonNodeFactory.instance
             .objectNode()
             .put("sequence", order.sequence())
             .put("trading_day", order.orderDay())
-            .put("status", order.status().toString())
-            .put("side", formatConstant(order.side()))
-            .put("order_type", formatConstant(order.orderType()))
-            .put("time_in_force", formatConstant(order.timeInForce()))
-            .put("open_quantity", Quantities.format(order.packedOpenQuantity()));
+            .put("status", order.status().toString());
+    putConstant(fields, "side", order.side());
+    putConstant(fields, "order_type", order.orderType());
+    putConstant(fields, "time_in_force", order.timeInForce());
+    if (order.hasOpenQuantity()) {
+      fields.put("open_quantity", Quantities.format(order.packedOpenQuantity()));
+    }
     if (order.hasFillTotals()) {
       fields.put("filled_quantity", Quantities.format(order.packedFilledQuantity()));
     }
     if (order.packedPrice() != 0) {
       fields.put("price", Prices.format(order.packedPrice()));
     }
-    fields.put("symbol", order.symbol());
+    if (order.symbol() != null) {
+      fields.put("symbol", order.symbol());
+    }
     return id == null ? fields : fields.put("id", id);
   }
 
-  private static @Nullable String formatConstant(@Nullable Enum<?> constant) {
-    return constant == null ? null : constant.name().toLowerCase(Locale.ROOT);
+  private static void putConstant(ObjectNode fields, String name, @Nullable Enum<?> constant) {
+    if (constant != null) {
+      fields.put(name, constant.name().toLowerCase(Locale.ROOT));
+    }
   }
 }

@@ -12,6 +12,7 @@ final class PortTable<T> {
   private static final int FIRST_EPHEMERAL_PORT = 32_768;
 
   private final Map<InetSocketAddress, T> owners = new HashMap<>();
+  private long changeCount;
   private int nextEphemeralPort = FIRST_EPHEMERAL_PORT;
 
   /** Replaces port 0 by an unused port, and the wildcard address by the loopback address. */
@@ -26,10 +27,17 @@ final class PortTable<T> {
     if (owners.putIfAbsent(address, owner) != null) {
       throw new BindException("Address already in use: " + address);
     }
+    changeCount++;
   }
 
   void unbind(InetSocketAddress address, T owner) {
     owners.remove(address, owner);
+    changeCount++;
+  }
+
+  /** A result of {@link #find} stays valid as long as this is unchanged. */
+  long getChangeCount() {
+    return changeCount;
   }
 
   @Nullable T find(InetSocketAddress address) {

@@ -1,26 +1,15 @@
 package dev.orderpipe.simulatedio;
 
-import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /** Simulated time, the event queue and the root of all random generators. */
 final class Scheduler {
-  private record Event(long timeNs, long number, Runnable action) implements Comparable<Event> {
-    @Override
-    public int compareTo(Event other) {
-      return timeNs == other.timeNs
-          ? Long.compare(number, other.number)
-          : Long.compare(timeNs, other.timeNs);
-    }
-  }
-
-  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final EventQueue events = new EventQueue();
   private final SplittableRandom rootRandom;
   private ThreadContext currentThread = new ThreadContext("");
   private long nowNs;
   private long wallClockOffsetNs;
-  private long eventCount;
 
   Scheduler(long seed) {
     rootRandom = new SplittableRandom(seed);
@@ -56,19 +45,17 @@ final class Scheduler {
 
   /** Events with equal times run in the order in which they were scheduled. */
   void schedule(long delayNs, Runnable action) {
-    events.add(new Event(nowNs + Math.max(0, delayNs), eventCount++, action));
+    events.addEvent(nowNs + Math.max(0, delayNs), action);
   }
 
   /** Returns false, with the time at {@code deadlineNs}, if no event is due until then. */
   boolean runNextEvent(long deadlineNs) {
-    Event event = events.peek();
-    if (event == null || event.timeNs > deadlineNs) {
+    if (events.isEmpty() || events.getFirstTimeNs() > deadlineNs) {
       nowNs = deadlineNs;
       return false;
     }
-    events.remove();
-    nowNs = event.timeNs;
-    event.action.run();
+    nowNs = events.getFirstTimeNs();
+    events.removeFirstAction().run();
     return true;
   }
 }

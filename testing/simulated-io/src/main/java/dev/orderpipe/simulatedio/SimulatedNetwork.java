@@ -19,8 +19,15 @@ public final class SimulatedNetwork {
   record Listener(SimulatedProcess process, BulkHandler handler) {}
 
   private static final class Link {
+    final Host source;
+    final Host target;
     double lossProbability;
     long lastArrivalNs;
+
+    Link(Host source, Host target) {
+      this.source = source;
+      this.target = target;
+    }
   }
 
   private static final class Host {
@@ -122,10 +129,14 @@ public final class SimulatedNetwork {
   }
 
   double getDeliveryProbability(String sourceName, String targetName) {
+    return getDeliveryProbability(getLink(sourceName, targetName));
+  }
+
+  private double getDeliveryProbability(Link link) {
     return (1 - conditions.lossProbability())
-        * (1 - getHost(sourceName).outboundLossProbability)
-        * (1 - getLink(sourceName, targetName).lossProbability)
-        * (1 - getHost(targetName).inboundLossProbability);
+        * (1 - link.source.outboundLossProbability)
+        * (1 - link.lossProbability)
+        * (1 - link.target.inboundLossProbability);
   }
 
   long sampleLatencyNs() {
@@ -139,29 +150,29 @@ public final class SimulatedNetwork {
     }
     String sourceName = source.getProcessName();
     String targetName = target.getProcessName();
+    Link link = getLink(sourceName, targetName);
     if (!filter.acceptDatagram(sourceName, targetName, data)
-        || data.length > getHost(sourceName).maxDatagramBytes
-        || data.length > getHost(targetName).maxDatagramBytes
-        || random.nextDouble() >= getDeliveryProbability(sourceName, targetName)) {
+        || data.length > link.source.maxDatagramBytes
+        || data.length > link.target.maxDatagramBytes
+        || random.nextDouble() >= getDeliveryProbability(link)) {
       return;
     }
-    Runnable arrival = () -> deliverDatagram(source.getLocalAddress(), targetAddress, data);
-    Link link = getLink(sourceName, targetName);
+    long changeCount = sockets.getChangeCount();
+    Runnable arrival =
+        () -> {
+          // A delayed datagram can reach a restarted process.
+          SimulatedSocket receiver =
+              sockets.getChangeCount() == changeCount ? target : sockets.find(targetAddress);
+          if (receiver != null) {
+            receiver.enqueueDatagram(source.getLocalAddress(), data);
+          }
+        };
     link.lastArrivalNs = Math.max(link.lastArrivalNs, scheduler.getNowNs() + sampleLatencyNs());
-    long delayNs =
-        link.lastArrivalNs - scheduler.getNowNs() + sampleOutboundDelayNs(getHost(sourceName));
+    long delayNs = link.lastArrivalNs - scheduler.getNowNs() + sampleOutboundDelayNs(link.source);
     boolean reordered = random.nextDouble() < conditions.reorderProbability();
     scheduler.schedule(delayNs + (reordered ? sampleReorderDelayNs() : 0), arrival);
     if (random.nextDouble() < conditions.duplicationProbability()) {
       scheduler.schedule(delayNs + sampleReorderDelayNs(), arrival);
-    }
-  }
-
-  /** Resolves the address again, so a delayed datagram can reach a restarted process. */
-  private void deliverDatagram(InetSocketAddress source, InetSocketAddress target, byte[] data) {
-    SimulatedSocket socket = sockets.find(target);
-    if (socket != null) {
-      socket.enqueueDatagram(source, data);
     }
   }
 
@@ -180,6 +191,8 @@ public final class SimulatedNetwork {
   }
 
   private Link getLink(String sourceName, String targetName) {
-    return getHost(sourceName).linksByTarget.computeIfAbsent(targetName, _ -> new Link());
+    Host source = getHost(sourceName);
+    return source.linksByTarget.computeIfAbsent(
+        targetName, name -> new Link(source, getHost(name)));
   }
 }

@@ -12,4 +12,5 @@ A table that shrinks moves rows to lower ordinals, so a row can move from an unr
 If that has changed by the end, the list is read again with one cursor. Ranges are divided only where pages are dense, because a sparse page searches 131,072 tags.
 
 **IDs.** The risk stage has only a keyed hash of an ID. Storing the text would add up to 64 bytes to each of 20,000,000 rows, and a cache miss to each order.
-The audit record has it, but not for an order older than the retention, and the library has no feed key. So `orders` joins the feed, and the library's entries have no ID.
+The audit record has it, but not for an order older than the retention, and the library has no feed key. So `orders` and library users join the feed with `OrderIdReader`.
+A gateway already follows its clients' orders, so `ids=true` joins the list with those. It is optional because it subscribes the client, which costs every later order an event.

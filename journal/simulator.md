@@ -241,3 +241,16 @@ process.start(agent);
 simulation.getNetwork().setOutboundLoss("sender", 0.1);
 assertThat(simulation.runUntil(condition, Duration.ofSeconds(1))).isTrue();
 ```
+
+## Cost of a seed with encryption, speculation and sites
+
+A seed now simulates 7.3 s and costs about 2.3 core-seconds. The profile is still flat: SHA-256 10%, the event queue 7%, the network's lookups 7% and AES 5%; collections
+take 1%. Seeds 1000 to 1159 on two threads, with the three variants running at once on an overloaded VM. All counters are equal in the three.
+
+| Variant | CPU time, with compilation |
+|---|--:|
+| Before | 382 s |
+| A sorted array instead of the heap of events, and one lookup of the link per datagram | 368 s |
+| That, with transparent huge pages, compact object headers and `-Xms5g` | 333 s |
+
+Cheaper ciphers would save at most 15%, and the simulator would no longer run the production code, so they were not tried.

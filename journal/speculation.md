@@ -69,7 +69,7 @@ source's copy as redundant, and later had to request it. A source's copy now rep
 |---|--:|
 | The reply stage does not wait for the commit | 6 |
 | It matches a commit by its index alone | 4 |
-| A sequencer does not withdraw a lost entry | 0: the two others outvote its stream |
+| A sequencer does not withdraw a lost entry | 0: the two others outvote its stream. `SpeculationTest` catches it, by making that stream a replica's only source |
 
 At first only the prober's answers, one per 10 ms, and the feed were checked on arrival. That caught the first bug in one seed, and five failed only after an answered entry was lost.
 Now every answer of the load is checked on arrival, which catches it in 7 of the 8 seeds, with or without a loss.

@@ -60,6 +60,9 @@ class UpgradeTest {
             .reduce(BigDecimal::add)
             .orElseThrow();
     assertExposureOfAccount5(openQuantity.multiply(new BigDecimal("10.5")));
+    assertThat(fixture.runCommand("orders", "5").assertExitCode(0).output())
+        .contains("status=open")
+        .doesNotContain("null", "open_quantity=0");
 
     fixture.killNodes(fixture.openCluster().config().getNodes());
     fixture.runCommand("up", "--no-restart").assertExitCode(0);

@@ -51,3 +51,9 @@ semicolons, a number may have a decimal comma, as in `1.250,00`. With semicolons
 if it is also valid with unquoted neighbours joined into one number, as `1,250.00` is under `amount,note`. Quote the first
 of them if they are two values.
 A quoted field must not contain a line that looks like a request. Spaces around an ID are part of it, unless the header has such spaces too.
+
+## A library parses the rows
+
+FastCSV replaced the hand-written splitter that Commons CSV's slowness had caused. Validating 2,000,000 orders took 2,590 to 2,810 ns of CPU time per row before, and
+2,790 to 2,990 ns after, in four passes each on an overloaded VM. FastCSV accepts an unclosed quote at the end of its text, which would hide every later row, so
+`CsvReader` appends a marker line that only such a field swallows.

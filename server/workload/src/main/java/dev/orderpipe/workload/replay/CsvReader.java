@@ -1,57 +1,78 @@
 package dev.orderpipe.workload.replay;
 
-import java.io.BufferedReader;
-import java.io.IOException;
-import java.io.StringReader;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.CsvRecordHandler;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import de.siegmar.fastcsv.reader.FieldModifier;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 
-/**
- * Splits text into the rows and cells of RFC 4180. Commons CSV reads by the character, which limits
- * the rate of a replay; see journal/load-generator.md.
- */
+/** A cursor over the rows of a text, which FastCSV parses. */
 final class CsvReader {
+  /** {@code stripsPadding} removes the spaces around each cell. */
+  record Format(char delimiter, boolean stripsPadding) {}
+
   /** Bounds the memory that a stray quote takes. */
   private static final int MAX_QUOTED_LENGTH = 1 << 20;
 
-  private static final char QUOTE = '"';
+  /**
+   * FastCSV accepts a quoted field without its closing quote at the end of the text. So this
+   * noncharacter is appended as a last line, which such a field includes.
+   */
+  private static final String END_MARK = "\uffff";
 
   private final List<String> cells = new ArrayList<>();
   private final BitSet quotedIndexes = new BitSet();
-  private final StringBuilder quotedText = new StringBuilder();
-  private final BufferedReader input;
-  private final char delimiter;
+  private final Iterator<CsvRecord> rows;
   private final boolean stripsPadding;
-  private String line = "";
-  private int position;
-  private long lineNumber;
   private long rowLineNumber;
+  private long nextLineNumber;
   private boolean endsWithinQuotes;
 
-  /** {@code firstLineNumber} is that of the next line of {@code input}. */
-  CsvReader(BufferedReader input, long firstLineNumber, char delimiter, boolean stripsPadding) {
-    this.input = input;
-    this.delimiter = delimiter;
-    this.stripsPadding = stripsPadding;
-    lineNumber = firstLineNumber - 1;
+  CsvReader(String text, long firstLineNumber, Format format) {
+    stripsPadding = format.stripsPadding;
+    nextLineNumber = firstLineNumber;
+    boolean endsLine = text.isEmpty() || text.endsWith("\n") || text.endsWith("\r");
+    rows =
+        de.siegmar.fastcsv.reader.CsvReader.builder()
+            .fieldSeparator(format.delimiter)
+            .trimWhitespacesAroundQuotes(stripsPadding)
+            .skipEmptyLines(false)
+            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .build(
+                CsvRecordHandler.of(handler -> handler.fieldModifier(new CellCollector())),
+                text + (endsLine ? "" : "\n") + END_MARK)
+            .iterator();
   }
 
-  /** Returns false at the end of the text. */
-  boolean readRow() throws IOException {
-    if (!readLine()) {
-      return false;
-    }
-    rowLineNumber = lineNumber;
+  /** Returns false at the end of the text, after which it must not be called again. */
+  boolean readRow() throws MalformedFileException {
+    rowLineNumber = nextLineNumber;
     cells.clear();
     quotedIndexes.clear();
-    for (; position <= line.length(); position++) {
-      if (stripsPadding) {
-        skipWhitespace();
+    try {
+      rows.next();
+      if (cells.isEmpty()) {
+        cells.add("");
       }
-      cells.add(isAt(QUOTE) ? readQuotedCell() : readPlainCell());
+      if (!cells.getLast().endsWith(END_MARK)) {
+        nextLineNumber++;
+        return true;
+      } else if (rows.hasNext()) {
+        throw new MalformedFileException(rowLineNumber, "the row has the character U+FFFF");
+      }
+    } catch (CsvParseException e) {
+      throw new MalformedFileException(rowLineNumber, describeError(e));
     }
-    return true;
+    if (!quotedIndexes.isEmpty()) {
+      endsWithinQuotes = cells.getLast().length() <= MAX_QUOTED_LENGTH;
+      throw new MalformedFileException(rowLineNumber, "a quoted field lacks its closing quote");
+    }
+    return false;
   }
 
   /** Returns the cells of the current row, in a reused list. */
@@ -70,7 +91,7 @@ final class CsvReader {
 
   /** Returns the last line that was read. */
   long getLineNumber() {
-    return lineNumber;
+    return nextLineNumber - 1;
   }
 
   /** Returns whether {@link #readRow} has failed only because the text ended. */
@@ -78,82 +99,27 @@ final class CsvReader {
     return endsWithinQuotes;
   }
 
-  BufferedReader getInput() {
-    return input;
-  }
-
-  /** Returns a reader of {@code text} with the same format. */
-  CsvReader createPart(String text, long firstLineNumber) {
-    return new CsvReader(
-        new BufferedReader(new StringReader(text)), firstLineNumber, delimiter, stripsPadding);
-  }
-
   boolean spansLines() {
-    return lineNumber > rowLineNumber;
+    return getLineNumber() > rowLineNumber;
   }
 
-  private String readPlainCell() {
-    int start = position;
-    // Cells are too short for the vectorized search of String.indexOf.
-    int end = start;
-    while (end < line.length() && line.charAt(end) != delimiter) {
-      end++;
-    }
-    position = end;
-    String cell = line.substring(start, position);
-    return stripsPadding ? cell.strip() : cell;
+  private static String describeError(CsvParseException error) {
+    String cause = String.valueOf(error.getCause() == null ? error : error.getCause().getMessage());
+    return cause.contains("closing quote") ? "a field continues after its closing quote" : cause;
   }
 
-  private String readQuotedCell() throws IOException {
-    quotedIndexes.set(cells.size());
-    quotedText.setLength(0);
-    readBetweenQuotes();
-    while (isAt(QUOTE)) {
-      quotedText.append(QUOTE);
-      readBetweenQuotes();
-    }
-    skipWhitespace();
-    if (position < line.length() && !isAt(delimiter)) {
-      throw new MalformedFileException(rowLineNumber, "a field continues after its closing quote");
-    }
-    return quotedText.toString();
-  }
-
-  /** Appends the text from the current quote to the next one, and moves past that. */
-  private void readBetweenQuotes() throws IOException {
-    int end = line.indexOf(QUOTE, ++position);
-    for (; end < 0; end = line.indexOf(QUOTE)) {
-      quotedText.append(line, position, line.length()).append('\n');
-      boolean isTooLong = quotedText.length() > MAX_QUOTED_LENGTH;
-      if (isTooLong || !readLine()) {
-        endsWithinQuotes = !isTooLong;
-        throw new MalformedFileException(rowLineNumber, "a quoted field lacks its closing quote");
+  private final class CellCollector implements FieldModifier {
+    @Override
+    public String modify(long lineNumber, int index, boolean isQuoted, String text) {
+      if (isQuoted) {
+        quotedIndexes.set(index);
+        String cell = text.replace("\r\n", "\n").replace('\r', '\n');
+        nextLineNumber += cell.length() - cell.replace("\n", "").length();
+        cells.add(cell);
+      } else {
+        cells.add(stripsPadding ? text.strip() : text);
       }
+      return text;
     }
-    quotedText.append(line, position, end);
-    position = end + 1;
-  }
-
-  private void skipWhitespace() {
-    while (position < line.length()
-        && !isAt(delimiter)
-        && Character.isWhitespace(line.charAt(position))) {
-      position++;
-    }
-  }
-
-  private boolean isAt(char character) {
-    return position < line.length() && line.charAt(position) == character;
-  }
-
-  private boolean readLine() throws IOException {
-    String next = input.readLine();
-    if (next == null) {
-      return false;
-    }
-    line = next;
-    position = 0;
-    lineNumber++;
-    return true;
   }
 }

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
-import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -42,13 +41,18 @@ final class CsvTable {
   private final BitSet knownIndexes = new BitSet();
   private final List<Column> knownColumns;
   private final List<Column> requiredColumns;
+  private final BufferedReader unreadText;
+  private final CsvReader.Format format;
   private final CsvReader rows;
   private final char delimiter;
   private final int columnCount;
   private final List<String> cells;
   private long lineNumber;
 
-  /** Reads the header, which follows any empty rows and titles, and determines the delimiter. */
+  /**
+   * Reads the header, which follows any empty rows and titles, and determines the delimiter. The
+   * rows are in {@link #readBody} or {@link #createPart}.
+   */
   CsvTable(
       InputStream input,
       List<Column> knownColumns,
@@ -59,8 +63,8 @@ final class CsvTable {
     Arrays.fill(cellIndexes, ABSENT);
     this.knownColumns = knownColumns;
     this.requiredColumns = requiredColumns;
-    BufferedReader reader = decodeText(input);
-    String header = readHeaderLine(reader);
+    unreadText = decodeText(input);
+    String header = readHeaderLine(unreadText);
 
     String maskedHeader = maskQuotedText(header);
     delimiter =
@@ -70,17 +74,17 @@ final class CsvTable {
     // Spaces belong to an ID, unless the header shows that they only pad the fields.
     boolean isPadded =
         maskedHeader.contains(delimiter + " ") || maskedHeader.contains(" " + delimiter);
-    CsvReader names =
-        new CsvReader(
-            new BufferedReader(new StringReader(header)), lineNumber, delimiter, isPadded);
-    names.readRow();
-    columnCount = mapColumns(names.getCells(), ignoredColumns);
-    rows = new CsvReader(reader, lineNumber + 1, delimiter, isPadded);
+    format = new CsvReader.Format(delimiter, isPadded);
+    rows = new CsvReader(header, lineNumber, format);
+    rows.readRow();
     cells = rows.getCells();
+    columnCount = mapColumns(cells, ignoredColumns);
   }
 
   private CsvTable(CsvTable header, CsvReader rows) {
     this.rows = rows;
+    unreadText = header.unreadText;
+    format = header.format;
     cellIndexes = header.cellIndexes;
     unknownNamesByIndex.putAll(header.unknownNamesByIndex);
     knownIndexes.or(header.knownIndexes);
@@ -93,12 +97,17 @@ final class CsvTable {
 
   /** Returns a cursor over {@code text}, which is a part of this file. Thread-safe. */
   CsvTable createPart(String text, long firstLineNumber) {
-    return new CsvTable(this, rows.createPart(text, firstLineNumber));
+    return new CsvTable(this, new CsvReader(text, firstLineNumber, format));
   }
 
-  /** Returns the text that this cursor has not read. */
+  /** Returns a cursor over all rows after the header. */
+  CsvTable readBody() throws IOException {
+    return createPart(unreadText.readAllAsString(), getLineNumber() + 1);
+  }
+
+  /** Returns the text after the header. */
   Reader getInput() {
-    return rows.getInput();
+    return unreadText;
   }
 
   /** Returns the last line that was read. */

@@ -55,7 +55,8 @@ public final class InstrumentFile {
    */
   public static List<Instrument> read(InputStream input, List<String> ignoredColumns)
       throws IOException {
-    return new InstrumentFile(new CsvTable(input, COLUMNS, REQUIRED_COLUMNS, ignoredColumns))
+    return new InstrumentFile(
+            new CsvTable(input, COLUMNS, REQUIRED_COLUMNS, ignoredColumns).readBody())
         .readRows();
   }
 

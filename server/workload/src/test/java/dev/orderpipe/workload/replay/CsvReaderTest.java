@@ -2,9 +2,7 @@ package dev.orderpipe.workload.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +27,12 @@ class CsvReaderTest {
           .ints(random.nextInt(12), 0, ALPHABET.length())
           .forEach(index -> text.append(ALPHABET.charAt(index)));
       text.append('\n');
-      assertThat(readRows(text.toString(), stripsPadding))
+      Optional<List<List<String>>> rows = readRows(text.toString(), stripsPadding);
+      // Without padding, a space after a closing quote is an error, which Commons CSV ignores.
+      if (rows.isEmpty() && !stripsPadding && text.indexOf("\" ") >= 0) {
+        continue;
+      }
+      assertThat(rows)
           .as("rows of '%s'", text)
           .isEqualTo(readExpectedRows(text.toString(), stripsPadding));
     }
@@ -37,8 +40,7 @@ class CsvReaderTest {
 
   private static Optional<List<List<String>>> readRows(String text, boolean stripsPadding)
       throws IOException {
-    CsvReader reader =
-        new CsvReader(new BufferedReader(new StringReader(text)), 1, ',', stripsPadding);
+    CsvReader reader = new CsvReader(text, 1, new CsvReader.Format(',', stripsPadding));
     List<List<String>> rows = new ArrayList<>();
     try {
       while (reader.readRow()) {

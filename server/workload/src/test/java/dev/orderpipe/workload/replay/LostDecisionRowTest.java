@@ -66,10 +66,11 @@ class LostDecisionRowTest {
             + ",1,0\n";
     CsvTable table =
         new CsvTable(
-            new ByteArrayInputStream(csv.getBytes(StandardCharsets.UTF_8)),
-            Column.OF_REQUESTS,
-            RowParser.REQUIRED_COLUMNS,
-            List.of("outcome", "reason", "sequence"));
+                new ByteArrayInputStream(csv.getBytes(StandardCharsets.UTF_8)),
+                Column.OF_REQUESTS,
+                RowParser.REQUIRED_COLUMNS,
+                List.of("outcome", "reason", "sequence"))
+            .readBody();
     RequestRow row = new RequestRow();
 
     assertThat(

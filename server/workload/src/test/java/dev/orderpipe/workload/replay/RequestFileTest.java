@@ -388,10 +388,11 @@ class RequestFileTest {
       RowParser parser =
           new RowParser(
               new CsvTable(
-                  new ByteArrayInputStream(bytes),
-                  Column.OF_REQUESTS,
-                  RowParser.REQUIRED_COLUMNS,
-                  List.of("trading_desk")),
+                      new ByteArrayInputStream(bytes),
+                      Column.OF_REQUESTS,
+                      RowParser.REQUIRED_COLUMNS,
+                      List.of("trading_desk"))
+                  .readBody(),
               20,
               hasExactIds);
       for (RequestRow row = new RequestRow(); parser.parseNextRow(row); row = new RequestRow()) {

@@ -18,21 +18,13 @@ final class RequestClasses {
         || type.getSender() == RecordType.Sender.OPERATOR;
   }
 
-  /** The disk reserve is for cancels, venue events, commands and queries. */
+  /** The disk reserve is for cancels, venue events, account statuses, commands and queries. */
   static boolean needsFreeDisk(Buffer record) {
-    return switch (RecordType.fromCode(BatchLayout.getRecordType(record, 0))) {
-      case ORDER,
-          REPLACE,
-          DEPOSIT,
-          WITHDRAWAL,
-          SETTLEMENT,
-          OPEN_ACCOUNT,
-          SET_BALANCE,
-          SET_POSITION,
-          REFERENCE_PRICE,
-          GATEWAY_REJECTION ->
-          true;
-      default -> false;
+    RecordType type = RecordType.fromCode(BatchLayout.getRecordType(record, 0));
+    return switch (type) {
+      case CANCEL, MASS_CANCEL, SET_ACCOUNT_STATUS -> false;
+      case REFERENCE_PRICE, GATEWAY_REJECTION -> true;
+      default -> type.isDecidedRequest() && !type.isVenueEvent();
     };
   }
 }

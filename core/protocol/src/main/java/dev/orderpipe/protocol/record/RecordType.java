@@ -217,6 +217,11 @@ public enum RecordType {
     return (requiredFields & ID) != 0;
   }
 
+  /** Returns whether this type has an ID under which the risk stage's decision is recorded. */
+  public boolean isDecidedRequest() {
+    return hasRequestId() && this != DECISION_QUERY && this != ORDER_STATUS_QUERY;
+  }
+
   /** Returns whether the ID of an order follows the request's own. */
   public boolean hasOrderId() {
     return (requiredFields & ORDER_ID) != 0;

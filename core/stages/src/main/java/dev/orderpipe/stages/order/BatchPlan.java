@@ -33,24 +33,11 @@ final class BatchPlan {
   private static final RecordType[] OUTPUT_TYPES = new RecordType[256];
 
   static {
-    defineRequest(RecordType.ORDER, PlannedRecord.ORDER, RecordType.NEW_ORDER);
-    defineRequest(RecordType.CANCEL, PlannedRecord.CANCEL, RecordType.NEW_CANCEL);
-    defineRequest(RecordType.MASS_CANCEL, PlannedRecord.CANCEL, RecordType.NEW_MASS_CANCEL);
-    defineRequest(RecordType.FILL, PlannedRecord.VENUE_EVENT, RecordType.NEW_FILL);
-    defineRequest(RecordType.DEPOSIT, PlannedRecord.TRANSFER, RecordType.NEW_DEPOSIT);
-    defineRequest(RecordType.WITHDRAWAL, PlannedRecord.TRANSFER, RecordType.NEW_WITHDRAWAL);
-    defineRequest(RecordType.SETTLEMENT, PlannedRecord.TRANSFER, RecordType.NEW_SETTLEMENT);
-    defineRequest(RecordType.BUST, PlannedRecord.VENUE_EVENT, RecordType.NEW_BUST);
-    defineRequest(RecordType.VENUE_CANCEL, PlannedRecord.VENUE_EVENT, RecordType.NEW_VENUE_CANCEL);
-    defineRequest(
-        RecordType.VENUE_REPLACE, PlannedRecord.VENUE_EVENT, RecordType.NEW_VENUE_REPLACE);
-    defineRequest(RecordType.VENUE_REJECT, PlannedRecord.VENUE_EVENT, RecordType.NEW_VENUE_REJECT);
-    defineRequest(RecordType.REPLACE, PlannedRecord.TRANSFER, RecordType.NEW_REPLACE);
-    defineRequest(RecordType.OPEN_ACCOUNT, PlannedRecord.TRANSFER, RecordType.NEW_OPEN_ACCOUNT);
-    defineRequest(
-        RecordType.SET_ACCOUNT_STATUS, PlannedRecord.TRANSFER, RecordType.NEW_SET_ACCOUNT_STATUS);
-    defineRequest(RecordType.SET_BALANCE, PlannedRecord.TRANSFER, RecordType.NEW_SET_BALANCE);
-    defineRequest(RecordType.SET_POSITION, PlannedRecord.TRANSFER, RecordType.NEW_SET_POSITION);
+    for (RecordType type : RecordType.values()) {
+      if (type.isDecidedRequest()) {
+        defineRequest(type, selectKind(type), RecordType.valueOf("NEW_" + type.name()));
+      }
+    }
     defineRequest(RecordType.DECISION_QUERY, PlannedRecord.DECISION_QUERY, RecordType.DECISION);
     defineRequest(RecordType.ORDER_STATUS_QUERY, PlannedRecord.ORDER_QUERY, RecordType.DECISION);
   }
@@ -91,6 +78,14 @@ final class BatchPlan {
   /** Returns a batch with one record per input record, each at its {@code outputOffset}. */
   BatchWriter getOutput() {
     return output;
+  }
+
+  private static byte selectKind(RecordType type) {
+    return switch (type) {
+      case ORDER -> PlannedRecord.ORDER;
+      case CANCEL, MASS_CANCEL -> PlannedRecord.CANCEL;
+      default -> type.isVenueEvent() ? PlannedRecord.VENUE_EVENT : PlannedRecord.TRANSFER;
+    };
   }
 
   private static void defineRequest(RecordType type, byte kind, RecordType outputType) {

@@ -28,9 +28,7 @@ import java.util.Locale;
 /** Checks the fields of a request against their rules, for {@code replay} and {@code submit}. */
 public final class RequestParser {
   private static final List<RecordType> TYPES =
-      Arrays.stream(RecordType.values())
-          .filter(type -> type.hasRequestId() && !type.name().endsWith("_QUERY"))
-          .toList();
+      Arrays.stream(RecordType.values()).filter(RecordType::isDecidedRequest).toList();
   private static final List<Side> SIDES = List.of(Side.BUY, Side.SELL, Side.SELL_SHORT);
   private static final List<OrderType> ORDER_TYPES = List.of(OrderType.values());
   private static final List<TimeInForce> TIMES_IN_FORCE = List.of(TimeInForce.values());

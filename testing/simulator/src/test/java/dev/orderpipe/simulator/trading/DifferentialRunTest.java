@@ -3,10 +3,12 @@ package dev.orderpipe.simulator.trading;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.simulatedio.Simulation;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.Locale;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +23,14 @@ class DifferentialRunTest {
       counterNames.addAll(new DifferentialRun(new Simulation(seed), seed).execute().keySet());
     }
 
+    for (RecordType type : RecordType.values()) {
+      if (type.isDecidedRequest()) {
+        String suffix = "_" + type.name().toLowerCase(Locale.ROOT) + "_ok";
+        assertThat(counterNames)
+            .as("RequestDraws generates %s", type)
+            .containsAnyOf("cash" + suffix, "credit" + suffix);
+      }
+    }
     Set<Reason> unreachedReasons = EnumSet.allOf(Reason.class);
     unreachedReasons.removeIf(
         reason ->

@@ -231,7 +231,7 @@ public final class ReplicaService implements NodeService {
     }
     scheduler.setCatchingUp(state != ReplicaState.LIVE);
     scheduler.setDelaysWrites(
-        state == ReplicaState.LIVE && view.isAvailable() && !view.hasEjectedNode());
+        state == ReplicaState.LIVE && view.isAvailable() && !view.hasEjectedNode() && !view.isStandby());
     CheckpointId checkpoint =
         running == null ? CheckpointId.INITIAL : running.getDurableCheckpoint();
     if (running != null) {

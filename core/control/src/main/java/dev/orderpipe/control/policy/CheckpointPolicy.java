@@ -30,6 +30,15 @@ public final class CheckpointPolicy implements Policy {
   /** Applies after that many records, so that frequent view changes do not prevent checkpoints. */
   private static final long NEW_LEADER_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
+  /**
+   * Applies during a split. Each checkpoint deletes files that the child may be copying, and stops
+   * the child's replay until it has written the same snapshots.
+   */
+  private static final int SPLIT_INTERVAL_FACTOR = 6;
+
+  /** After a fork, both halves first answer the requests that have waited for it. */
+  private static final long FORK_PAUSE_NS = TimeUnit.SECONDS.toNanos(1);
+
   private static final long MIN_CHILD_PAUSE_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final long intervalNs;
@@ -39,6 +48,8 @@ public final class CheckpointPolicy implements Policy {
   private boolean hasIssued;
   private int timeoutCount;
   private int requestCount;
+  private int mapVersion;
+  private long forkPauseEndNs = Long.MIN_VALUE;
 
   /**
    * A checkpoint is due after {@code intervalNs} with any change, or after {@code intervalRecords}.
@@ -53,6 +64,10 @@ public final class CheckpointPolicy implements Policy {
   @Override
   public @Nullable ControlRecord selectRecord(
       SequencerState state, ClusterHealth health, long nowNs) {
+    if (state.getSplits().getMapVersion() != mapVersion) {
+      mapVersion = state.getSplits().getMapVersion();
+      forkPauseEndNs = nowNs + FORK_PAUSE_NS;
+    }
     long index = state.getCheckpoints().getNewestIndex();
     boolean pending = index != state.getCheckpoints().getStable().index();
     StageDigests digests = pending ? findStableDigests(index, health) : null;
@@ -71,7 +86,7 @@ public final class CheckpointPolicy implements Policy {
       timeoutCount++;
     } else if (isRequested(health, nowNs)) {
       requestCount++;
-    } else if (!isPeriodElapsed(state, health, nowNs) || isPausedForChild(state, nowNs)) {
+    } else if (!isPeriodElapsed(state, health, nowNs) || isPausedForChild(state, nowNs) || nowNs < forkPauseEndNs) {
       return null;
     }
     issuedNs = nowNs;
@@ -95,7 +110,13 @@ public final class CheckpointPolicy implements Policy {
     return state.isCheckpointOfOlderVersion()
         || recordCount >= intervalRecords
         || (isFirstDue && recordCount >= MAX_FIRST_INTERVAL_RECORDS)
-        || (recordCount > 0 && getAgeNs(state, health, nowNs) >= intervalNs);
+        || (recordCount > 0 && getAgeNs(state, health, nowNs) >= getIntervalNs(state));
+  }
+
+  private long getIntervalNs(SequencerState state) {
+    return state.getSplits().getPendingPlan().exists()
+        ? SPLIT_INTERVAL_FACTOR * intervalNs
+        : intervalNs;
   }
 
   /**

@@ -2,6 +2,11 @@ package dev.orderpipe.control.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.protocol.partition.HashRange;
+import dev.orderpipe.protocol.partition.SplitCommit;
+import dev.orderpipe.protocol.partition.SplitPlan;
+import dev.orderpipe.control.state.SplitRecord;
+import java.util.List;
 import dev.orderpipe.control.health.NodeCondition;
 import dev.orderpipe.control.health.StoredCheckpoint;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
@@ -14,6 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class CheckpointPolicyTest {
   private static final int INTERVAL_RECORDS = 3;
+  private static final SplitPlan PLAN = new SplitPlan(7, 0, 1, List.of());
 
   private final PolicyRunner runner =
       new PolicyRunner(new CheckpointPolicy(TimeUnit.SECONDS.toNanos(10), INTERVAL_RECORDS, 0));
@@ -24,6 +30,26 @@ class CheckpointPolicyTest {
     runner.log.appendRequest(1);
 
     assertThat(runner.runForMillis(9990)).isEmpty();
+    assertThat(runner.runForMillis(10)).containsExactly(new Checkpoint());
+  }
+
+  @Test
+  void lengthensTheIntervalDuringASplit() {
+    runner.log.appendRecord(new SplitRecord.SplitPrepared(PLAN));
+
+    assertThat(runner.runForMillis(59_990)).isEmpty();
+    assertThat(runner.runForMillis(10)).containsExactly(new Checkpoint());
+  }
+
+  @Test
+  void pausesAfterAFork() {
+    runner.log.appendRecord(new SplitRecord.SplitPrepared(PLAN));
+    assertThat(runner.runForMillis(20_000)).isEmpty();
+    runner.log.appendRecord(
+        new SplitRecord.SplitCommitted(
+            new SplitCommit(PLAN, 1, HashRange.ALL, 1000, /* isChild= */ false)));
+
+    assertThat(runner.runForMillis(1000)).isEmpty();
     assertThat(runner.runForMillis(10)).containsExactly(new Checkpoint());
   }
 

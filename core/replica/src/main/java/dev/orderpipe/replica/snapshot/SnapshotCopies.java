@@ -11,7 +11,7 @@ import java.util.function.IntConsumer;
 
 /** Blocking copies of whole snapshots, for tools that use their stores alone. */
 public final class SnapshotCopies {
-  private static final int CHUNK_BYTES = 128 << 10;
+  private static final int CHUNK_BYTES = 1 << 20;
 
   private SnapshotCopies() {}
 

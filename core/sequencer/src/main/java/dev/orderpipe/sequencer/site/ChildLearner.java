@@ -1,5 +1,7 @@
 package dev.orderpipe.sequencer.site;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.feed.format.DecidedEntry;
@@ -18,6 +20,10 @@ import java.util.concurrent.TimeUnit;
  * ends with its side of the parent's {@code SplitCommitted}. Every site derives the same entry.
  */
 public final class ChildLearner implements LogAppender {
+  private static final Logger LOG = LoggerFactory.getLogger(ChildLearner.class);
+
+  private static final long REPORT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+
   /** The child fetches what a status announces, so this interval adds to the requests' delay. */
   private static final long STATUS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(4);
 
@@ -30,6 +36,7 @@ public final class ChildLearner implements LogAppender {
   private final EntryCopier copier;
   private long nextStatusNs;
   private long statusCount;
+  private long nextReportNs;
 
   public ChildLearner(ReplicatedLog log, Stamper stamper, SplitAgent agent, EntryCopier copier) {
     this.log = log;
@@ -49,7 +56,15 @@ public final class ChildLearner implements LogAppender {
     while (log.canAppend() && isFollowing() && copyNextEntry()) {
       batchCount++;
     }
+    copier.recordWait(nowNs);
     ParentStatus parent = agent.findParentStatus();
+    if (isFollowing() && parent != null && nowNs >= nextReportNs) {
+      nextReportNs = nowNs + REPORT_INTERVAL_NS;
+      LOG.info(
+          "{} records behind the parent; has waited for: {}",
+          parent.lastSequence() - state.getLastSequence(),
+          copier.describeWaits());
+    }
     if (isFollowing() && parent != null) {
       copier.requestEntries(
           parent.parentSite(), parent.replicaIndex(), parent.lastSequence(), nowNs);

@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChildTracker {
   /** Keeps a child that is still compiling its code, or catching up, from appearing ready. */
-  private static final long MIN_STEADY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MIN_STEADY_NS = TimeUnit.MILLISECONDS.toNanos(1500);
 
-  /** A replica reports its progress only this often. */
-  private static final long STAGE_REPORT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(60);
+  /** A busy replica reports its progress only about this often. */
+  private static final long STAGE_REPORT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
   /** From the first lag below this, the permitted one grows to it, by 2 ms per second. */
   private static final long MAX_LAG_NS = TimeUnit.SECONDS.toNanos(1);

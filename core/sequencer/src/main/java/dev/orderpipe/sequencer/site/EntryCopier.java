@@ -27,6 +27,7 @@ public final class EntryCopier implements AutoCloseable {
   private final EntryFetcher fetcher;
   private final CheckpointGate gate;
   private final RewindPolicy rewinds;
+  private final WaitMeter waits;
   private final AtomicLong divergedGauge;
   private final AtomicLong gapGauge;
   private long lastDigest;
@@ -49,6 +50,7 @@ public final class EntryCopier implements AutoCloseable {
     fetcher = new EntryFetcher(environment, feed, stamper.getState().getLastSequence());
     gate = new CheckpointGate(monitor);
     rewinds = new RewindPolicy(monitor.getObservedNs());
+    waits = new WaitMeter(environment.getMetrics(), environment.getClock().getMonotonicNs());
     divergedGauge = environment.getMetrics().register(SiteMetrics.DIVERGED);
     gapGauge = environment.getMetrics().register(SiteMetrics.HAS_GAP);
   }
@@ -107,8 +109,23 @@ public final class EntryCopier implements AutoCloseable {
     return fetcher.peekEntry() != null;
   }
 
-  boolean isWaitingForCheckpoint() {
-    return gate.isWaiting();
+  /** Attributes the time until the next call to what prevents the next copy. */
+  void recordWait(long nowNs) {
+    waits.startWait(findWaitCause(), nowNs);
+  }
+
+  /** Returns how long this process has waited, by cause. */
+  String describeWaits() {
+    return waits.describeTotals();
+  }
+
+  private WaitMeter.Cause findWaitCause() {
+    if (!hasFetchedEntry()) {
+      return WaitMeter.Cause.LINK;
+    } else if (!log.canAppend()) {
+      return WaitMeter.Cause.LOG;
+    }
+    return gate.isWaiting() ? WaitMeter.Cause.CHECKPOINT : WaitMeter.Cause.STAGES;
   }
 
   boolean hasOtherHistory() {

@@ -43,7 +43,6 @@ public final class Learner implements LogAppender {
   private final SiteAgent agent;
   private final RandomGenerator random;
   private final EntryCopier copier;
-  private final WaitMeter waits;
   private final long startNs;
   private boolean isPromotionDue;
 
@@ -64,7 +63,6 @@ public final class Learner implements LogAppender {
     this.agent = agent;
     this.copier = copier;
     random = environment.getRandom();
-    waits = new WaitMeter(environment.getMetrics(), environment.getClock().getMonotonicNs());
     startNs = monitor.getObservedNs();
   }
 
@@ -98,7 +96,7 @@ public final class Learner implements LogAppender {
         && (startTimelineIfDue() || copyNextEntry())) {
       batchCount++;
     }
-    waits.startWait(findWaitCause(), nowNs);
+    copier.recordWait(nowNs);
     if (batchCount > 0) {
       reportCatchUp(nowNs);
     }
@@ -108,15 +106,6 @@ public final class Learner implements LogAppender {
           agent.getOtherSite(), source.replicaIndex(), source.lastSequence(), nowNs);
     }
     return batchCount;
-  }
-
-  private WaitMeter.Cause findWaitCause() {
-    if (!copier.hasFetchedEntry()) {
-      return WaitMeter.Cause.LINK;
-    } else if (!log.canAppend()) {
-      return WaitMeter.Cause.LOG;
-    }
-    return copier.isWaitingForCheckpoint() ? WaitMeter.Cause.CHECKPOINT : WaitMeter.Cause.STAGES;
   }
 
   private void reportCatchUp(long nowNs) {

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SplitAgent {
   /** It adds to the delay of the child's requests at the commit. */
-  private static final long LOCAL_LAG_LIMIT_NS = TimeUnit.MILLISECONDS.toNanos(30);
+  private static final long LOCAL_LAG_LIMIT_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private static final long REMOTE_LAG_LIMIT_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -197,6 +197,7 @@ public final class SplitAgent {
             environment.createWorker("split-warm-up", Environment.Priority.BACKGROUND)) {
           worker.submit(new SplitWarmUp(plan));
         }
+        var _ = findSplit(plan.child()); // Links its lambdas, which takes 5 ms, before the commit.
       }
       for (ChildSite site : plan.sites()) {
         boolean isLocal = site.siteId() == channel.getSiteId();

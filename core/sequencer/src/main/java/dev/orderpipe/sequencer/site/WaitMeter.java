@@ -1,5 +1,7 @@
 package dev.orderpipe.sequencer.site;
 
+import java.util.stream.Collectors;
+import java.util.concurrent.TimeUnit;
 import dev.orderpipe.io.Metrics;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -31,6 +33,17 @@ final class WaitMeter {
                   + each.name().toLowerCase(Locale.ROOT)
                   + "\"}"));
     }
+  }
+
+  String describeTotals() {
+    return totalsNs.entrySet().stream()
+        .map(
+            total ->
+                total.getKey().name().toLowerCase(Locale.ROOT)
+                    + " "
+                    + TimeUnit.NANOSECONDS.toMillis(total.getValue().get())
+                    + " ms")
+        .collect(Collectors.joining(", "));
   }
 
   /** Ends the previous wait. */

@@ -92,7 +92,7 @@ public final class UpCommand implements Callable<Integer> {
           cluster.queryStatus().describeState()
               + (healthy ? "." : ". Not all nodes are active yet."));
     }
-    if (startedCount == nodes.size() && warmUpLimit.isPositive()) {
+    if (startedCount > 0 && startedCount == nodes.size() && warmUpLimit.isPositive()) {
       NodeWarmUp.awaitEnd(cluster, nodes, warmUpLimit.plus(ACTIVATION_TIMEOUT));
     }
     return 0;

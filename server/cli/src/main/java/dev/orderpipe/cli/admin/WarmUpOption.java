@@ -25,9 +25,8 @@ final class WarmUpOption {
       OptionRanges.checkRange("--warm-up", warmUpSeconds, 0, 3600);
       return Duration.ofSeconds(warmUpSeconds);
     }
-    return nodes.isEmpty()
-        ? Duration.ZERO
-        : NodeWarmUp.getLimit(
-            HostInspector.THIS_HOST.selectProfile(cluster.config(), nodes.getFirst()));
+    // A machine without nodes passes the limit to those that a split or a replacement gives it.
+    NodeConfig model = (nodes.isEmpty() ? cluster.config().getNodes() : nodes).getFirst();
+    return NodeWarmUp.getLimit(HostInspector.THIS_HOST.selectProfile(cluster.config(), model));
   }
 }

@@ -88,6 +88,7 @@ public final class ChildStarter {
         try {
           seeder.seedNodes(
               this::openDisk, byteCount -> LockSupport.parkNanos(byteCount * PAUSE_NS_PER_BYTE));
+          LOG.info("Has copied the first checkpoint");
           return;
         } catch (IOException e) {
           if (!String.valueOf(e.getMessage()).equals(lastFailure)) {

@@ -1,5 +1,6 @@
 package dev.orderpipe.supervisor.node;
 
+import java.util.concurrent.CompletableFuture;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.multicast.LinkSender;
@@ -78,7 +79,7 @@ public final class NodeRunner {
       Ports.checkBindable(node.name(), node.address());
       startLogging(mode);
       if (cluster.config().isPendingChild(node.partition())) {
-        ChildStarter.seedReplicaIndex(cluster, node);
+        prepareChild();
       }
       NodeIdentity identity = createIdentity(key);
       try (NodeStorage storage = cluster.openStorage(node);
@@ -117,6 +118,25 @@ public final class NodeRunner {
     }
   }
 
+  private void prepareChild() throws IOException {
+    CompletableFuture<Void> warmUp =
+        canWarmUp()
+            ? ChildWarmUp.startWarmUp(
+                node.id().role(), cluster.config(), profile, getWarmUpDirectory())
+            : CompletableFuture.completedFuture(null);
+    ChildStarter.seedReplicaIndex(cluster, node);
+    warmUp.join();
+  }
+
+  private boolean canWarmUp() {
+    return !NodeWarmUp.getLimit(profile).isZero()
+        && NodeWarmUp.fitsMemory(memory, countLocalNodes());
+  }
+
+  private Path getWarmUpDirectory() {
+    return cluster.directory().getRunDirectory().resolve(node.getFileName() + ".warm-up");
+  }
+
   /** The seed of a child may have brought its parent's slot table. */
   private NodeIdentity createIdentity(KeySource key) {
     ClusterConfig config = cluster.config();
@@ -142,16 +162,14 @@ public final class NodeRunner {
       StageWarmUpStarter.startSweepWarmUp(
           environment.getMetrics(), cluster.config().isPendingChild(node.partition()));
     }
-    if (NodeWarmUp.getLimit(profile).isZero()
-        || !NodeWarmUp.fitsMemory(memory, countLocalNodes())) {
+    if (!canWarmUp()) {
       return warmUp;
     }
 
     StageWarmUpStarter.startWarmUp(node.id().role(), environment.getMetrics());
-    warmUp.start(
-        cluster.config(),
-        profile,
-        cluster.directory().getRunDirectory().resolve(node.getFileName() + ".warm-up"));
+    if (!cluster.config().isPendingChild(node.partition())) {
+      warmUp.start(cluster.config(), profile, getWarmUpDirectory());
+    }
     return warmUp;
   }
 

@@ -162,16 +162,32 @@ public final class NodeWarmUp implements Agent {
 
   private long runWarmUp(ClusterConfig config, TuningProfile profile, Path scratchDirectory)
       throws IOException {
-    FileTrees.deleteTree(scratchDirectory);
     // An empty disk in a loaded cluster also makes a new node, so the load must be sampled first.
     Polling.sleep(STEP.multipliedBy(MIN_LOAD_STEPS));
     if (!awaitIdleNode()) {
       return 0;
     }
+    long deadlineNs = System.nanoTime() + getLimit(profile).toNanos();
+    return runPrivatePipeline(
+        config,
+        profile,
+        scratchDirectory,
+        _ -> System.nanoTime() - deadlineNs < 0 && awaitIdleNode());
+  }
+
+  /** Decides before each step whether a warm-up continues. It may block. */
+  interface StepCondition {
+    boolean permitsStep(WarmUp warmUp) throws IOException;
+  }
+
+  /** Returns the number of private requests. Blocking. */
+  static long runPrivatePipeline(
+      ClusterConfig config, TuningProfile profile, Path scratchDirectory, StepCondition condition)
+      throws IOException {
+    FileTrees.deleteTree(scratchDirectory);
     try (Closeable _ = Logging.muteThread();
         WarmUp warmUp = new WarmUp(config, profile, scratchDirectory)) {
-      long deadlineNs = System.nanoTime() + getLimit(profile).toNanos();
-      while (!warmUp.isComplete() && System.nanoTime() - deadlineNs < 0 && awaitIdleNode()) {
+      while (!warmUp.isComplete() && condition.permitsStep(warmUp)) {
         warmUp.runFor(STEP);
       }
       return warmUp.getDecidedCount();

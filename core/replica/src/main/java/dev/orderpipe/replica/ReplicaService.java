@@ -231,7 +231,10 @@ public final class ReplicaService implements NodeService {
     }
     scheduler.setCatchingUp(state != ReplicaState.LIVE);
     scheduler.setDelaysWrites(
-        state == ReplicaState.LIVE && view.isAvailable() && !view.hasEjectedNode() && !view.isStandby());
+        state == ReplicaState.LIVE
+            && view.isAvailable()
+            && !view.hasEjectedNode()
+            && !view.isStandby());
     CheckpointId checkpoint =
         running == null ? CheckpointId.INITIAL : running.getDurableCheckpoint();
     if (running != null) {

@@ -86,7 +86,9 @@ public final class CheckpointPolicy implements Policy {
       timeoutCount++;
     } else if (isRequested(health, nowNs)) {
       requestCount++;
-    } else if (!isPeriodElapsed(state, health, nowNs) || isPausedForChild(state, nowNs) || nowNs < forkPauseEndNs) {
+    } else if (!isPeriodElapsed(state, health, nowNs)
+        || isPausedForChild(state, nowNs)
+        || nowNs < forkPauseEndNs) {
       return null;
     }
     issuedNs = nowNs;

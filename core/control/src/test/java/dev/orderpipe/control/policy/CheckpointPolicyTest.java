@@ -2,18 +2,18 @@ package dev.orderpipe.control.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.orderpipe.protocol.partition.HashRange;
-import dev.orderpipe.protocol.partition.SplitCommit;
-import dev.orderpipe.protocol.partition.SplitPlan;
-import dev.orderpipe.control.state.SplitRecord;
-import java.util.List;
 import dev.orderpipe.control.health.NodeCondition;
 import dev.orderpipe.control.health.StoredCheckpoint;
 import dev.orderpipe.control.state.ControlRecord.Checkpoint;
 import dev.orderpipe.control.state.ControlRecord.CheckpointStable;
+import dev.orderpipe.control.state.SplitRecord;
 import dev.orderpipe.control.state.StageDigests;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.partition.HashRange;
+import dev.orderpipe.protocol.partition.SplitCommit;
+import dev.orderpipe.protocol.partition.SplitPlan;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 

@@ -1,7 +1,5 @@
 package dev.orderpipe.sequencer.site;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.orderpipe.consensus.ReplicatedLog;
 import dev.orderpipe.control.state.SequencerState;
 import dev.orderpipe.feed.format.DecidedEntry;
@@ -14,6 +12,8 @@ import dev.orderpipe.protocol.replicaIndex.SplitMessage.ParentStatus;
 import dev.orderpipe.sequencer.stream.LogAppender;
 import dev.orderpipe.sequencer.stream.Stamper;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The leader of a split's child before the fork. It copies the log of its own site's parent, and

@@ -1,13 +1,13 @@
 package dev.orderpipe.sequencer.site;
 
-import java.util.stream.Collectors;
-import java.util.concurrent.TimeUnit;
 import dev.orderpipe.io.Metrics;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 
 /** Attributes a learner's time to what it waits for, which explains its lag. */
 final class WaitMeter {

@@ -1,15 +1,15 @@
 package dev.orderpipe.supervisor.node;
 
+import dev.orderpipe.io.system.scheduling.Threads;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.config.ClusterConfig;
+import dev.orderpipe.tuning.TuningProfile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.orderpipe.protocol.config.ClusterConfig;
-import dev.orderpipe.tuning.TuningProfile;
-import dev.orderpipe.io.system.scheduling.Threads;
 
 /**
  * Compiles the code with which a split's child receives requests and sends replies. Copying the
@@ -44,7 +44,8 @@ final class ChildWarmUp {
               config,
               profile,
               directory,
-              warmUp -> warmUp.getDecidedCount() < REQUEST_COUNT && System.nanoTime() - deadlineNs < 0);
+              warmUp ->
+                  warmUp.getDecidedCount() < REQUEST_COUNT && System.nanoTime() - deadlineNs < 0);
       LOG.info("The warm-up ended after {} private requests", requestCount);
     } catch (IOException | RuntimeException e) {
       LOG.warn("The warm-up failed, so the split will delay requests longer", e);

@@ -1,6 +1,5 @@
 package dev.orderpipe.supervisor.node;
 
-import java.util.concurrent.CompletableFuture;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.multicast.LinkSender;
@@ -39,6 +38,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -29,7 +29,7 @@ Each turn ran these commands on a new 3 x 4 cluster, and then on a new 3 x 8 clu
     ./orderpipe bench $CLUSTER --rate 400000 --seconds 20 --warmup 0
     ./orderpipe bench $CLUSTER --rate 2400000 --seconds 5 --warmup 0 --take-over
 
-All 24 runs passed the checker, with no unchecked or unanswered request, and none was refused at 400,000/s. Latencies are in ms. The CPU wait (`vcpu_wait_s`) covers both clusters of a turn,
+All 24 runs passed the checker, with no unchecked or unanswered request, and none was refused at 400,000/s. Latencies are in ms. The CPU wait on the host covers both clusters of a turn,
 which took 138 to 155 s, and 1,360 to 1,580 CPU seconds.
 
 | Servers | Build | Turn | CPU wait, s | p50 | p99 | p99.9 | Maximum | Worst second's p99 | Seconds within 3 ms | Overload: decided per second | Overload: refused |

@@ -25,7 +25,7 @@ NVMe disks are far better than those here.
 ## 400,000 requests/s
 
 Median and range of three runs of 60 s, in ms, with commit `ee9b044` and Aeron Cluster in turn. The rows of the
-[baseline](baseline.md) and the disk are from other machines of the same kind; on 8 cores the baseline ran for 30 s.
+[baseline](baseline.md#the-first-baseline) and the disk are from other machines of the same kind; on 8 cores the baseline ran for 30 s.
 
 | Machine | System | p50 | p99 | p99.9 | Maximum | Worst second's p99 |
 |---|---|---|---|---|---|---|

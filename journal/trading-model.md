@@ -7,7 +7,7 @@ order, and recomputed all else from the seed. That cannot hold a replace, a part
 
 ## Design
 
-`BrokerModel` was written from `docs/reference/trading.md` by a session that never read the stage. It takes plain values, so one model serves three checks:
+`BrokerModel` was written from `docs/reference/trading.md` by an author (a model) who never read the stage. It takes plain values, so one model serves three checks:
 
 | Check | Sees | Does not check |
 |---|---|---|

@@ -1,4 +1,4 @@
-package dev.orderpipe.simulator;
+package dev.orderpipe.systemtests;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
@@ -8,6 +8,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -20,12 +21,19 @@ import dev.orderpipe.io.system.linux.MemoryPages;
 import dev.orderpipe.io.system.linux.NativeFunction;
 import dev.orderpipe.protocol.auth.KeyFiles;
 import dev.orderpipe.protocol.config.ClusterDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.Timer;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The dependency rules that make a simulation deterministic and keep the client library small. */
@@ -33,18 +41,26 @@ class ArchitectureTest {
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
-          .importPackages(
-              "dev.orderpipe.protocol",
-              "dev.orderpipe.multicast",
-              "dev.orderpipe.consensus",
-              "dev.orderpipe.control",
-              "dev.orderpipe.sequencer",
-              "dev.orderpipe.storage",
-              "dev.orderpipe.replica",
-              "dev.orderpipe.stages",
-              "dev.orderpipe.migration",
-              "dev.orderpipe.node",
-              "dev.orderpipe.client");
+          .importPackages("dev.orderpipe");
+
+  /** The top-level packages of each layer. A layer uses only itself and the earlier ones. */
+  private static final List<String> LAYERS =
+      List.of(
+          "io protocol",
+          "client feed",
+          "subscriber gateway",
+          "examples",
+          "multicast consensus control sequencer recorder storage replica stages",
+          "tuning node warmup",
+          "supervisor monitor audit backup workload chaos cli",
+          "simulatedio nextbuild");
+
+  /** The simulator runs these. */
+  private static final DescribedPredicate<JavaClass> PROTOCOL_CLASSES =
+      resideInAnyPackage(
+          toPackages(
+              "protocol multicast consensus control sequencer feed recorder storage replica stages"
+                  + " migration node client"));
 
   /** They read the cluster directory or start the client's threads. A simulation does neither. */
   private static final DescribedPredicate<JavaClass> BOOTSTRAP_CLASSES =
@@ -113,19 +129,60 @@ class ArchitectureTest {
   }
 
   @Test
+  void noLayerUsesALaterOne() {
+    for (int index = 1; index < LAYERS.size(); index++) {
+      noClasses()
+          .that()
+          .resideInAnyPackage(toPackages(String.join(" ", LAYERS.subList(0, index))))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(toPackages(LAYERS.get(index)))
+          .check(CLASSES);
+    }
+  }
+
+  /** {@code migration} is in no layer: the feed reads its records, and it runs the stages. */
+  @Test
+  void everyProductModuleIsChecked() throws IOException {
+    Set<String> packageNames = new TreeSet<>();
+    for (String directory : List.of("core", "server", "clients")) {
+      try (Stream<Path> paths = Files.walk(Path.of("../..", directory), /* maxDepth= */ 7)) {
+        paths
+            .filter(path -> path.getParent().endsWith("src/main/java/dev/orderpipe"))
+            .forEach(path -> packageNames.add(path.getFileName().toString()));
+      }
+    }
+
+    assertThat(packageNames)
+        .isNotEmpty()
+        .isSubsetOf((String.join(" ", LAYERS) + " migration").split(" "))
+        .allMatch(name -> CLASSES.containPackage("dev.orderpipe." + name));
+  }
+
+  @Test
   void packagesHaveNoDependencyCycles() {
     slices().matching("dev.orderpipe.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
+  private static String[] toPackages(String topLevelNames) {
+    return Stream.of(topLevelNames.split(" "))
+        .map(name -> "dev.orderpipe." + name + "..")
+        .toArray(String[]::new);
+  }
+
   private static void assertNoDependencyOn(DescribedPredicate<? super JavaClass> forbidden) {
-    noClasses().that(not(BOOTSTRAP_CLASSES)).should().dependOnClassesThat(forbidden).check(CLASSES);
+    noClasses()
+        .that(PROTOCOL_CLASSES.and(not(BOOTSTRAP_CLASSES)))
+        .should()
+        .dependOnClassesThat(forbidden)
+        .check(CLASSES);
   }
 
   /** {@code memberPattern} matches a qualified member name without its parameter list. */
   private static void assertNoAccessTo(String memberPattern) {
     Pattern pattern = Pattern.compile(memberPattern);
     noClasses()
-        .that(not(BOOTSTRAP_CLASSES))
+        .that(PROTOCOL_CLASSES.and(not(BOOTSTRAP_CLASSES)))
         .should()
         .accessTargetWhere(
             describe(

@@ -16,7 +16,6 @@ import dev.orderpipe.protocol.record.OrderLimitEncoder;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.RequestEncoder;
 import dev.orderpipe.protocol.record.RequestReader;
-import dev.orderpipe.protocol.record.SessionOpenedEncoder;
 import dev.orderpipe.protocol.record.Side;
 import dev.orderpipe.protocol.record.TradingDayChangedEncoder;
 import dev.orderpipe.protocol.record.UndatedIdLimitEncoder;
@@ -26,7 +25,6 @@ import java.util.function.UnaryOperator;
 /** One input record of the order stage. */
 public record LoggedRecord(int sessionId, int type, Buffer body, int length) {
   public static final int GATEWAY = 1;
-  private static final int UNUSED_GATEWAY = 99;
 
   /** {@code encoder} writes the body at offset 0, and returns its length. */
   public static LoggedRecord encode(int sessionId, int type, ToIntFunction<Buffer> encoder) {
@@ -47,13 +45,6 @@ public record LoggedRecord(int sessionId, int type, Buffer body, int length) {
                 .hashKeyHigh(hashKey)
                 .hashKeyLow(~hashKey)
                 .limit());
-  }
-
-  public static LoggedRecord createSessionOpened() {
-    return encode(
-        Sessions.SEQUENCER,
-        SessionOpenedEncoder.TEMPLATE_ID,
-        body -> new SessionOpenedEncoder().wrap(body, 0).sessionId(UNUSED_GATEWAY).limit());
   }
 
   /** All three are epoch days. */
@@ -213,10 +204,6 @@ public record LoggedRecord(int sessionId, int type, Buffer body, int length) {
 
   public LoggedRecord withOrderDay(int epochDay) {
     return changeRequest(encoder -> encoder.setOrderEpochDay(epochDay));
-  }
-
-  public LoggedRecord withPossibleResend() {
-    return changeRequest(encoder -> encoder.setPossibleResend(true));
   }
 
   public LoggedRecord withClient(String name) {

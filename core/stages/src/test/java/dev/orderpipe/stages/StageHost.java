@@ -41,7 +41,6 @@ public final class StageHost implements Agent, AutoCloseable {
   private final Loader loader;
   private StateMachine machine;
   private BatchApplier applier;
-  private int snapshotFileCount;
   private long timestampMicros;
 
   public StageHost(Loader loader) throws IOException {
@@ -97,7 +96,6 @@ public final class StageHost implements Agent, AutoCloseable {
     CompletableFuture<List<StoredFile>> snapshot = new CompletableFuture<>();
     machine.writeSnapshot(snapshot::complete, snapshot::completeExceptionally);
     waitUntil(snapshot::isDone);
-    snapshotFileCount = snapshot.join().size();
     machine.close();
     loadMachine(snapshot.join(), applier.getPosition());
     assertEquals(stateHash, machine.getStateHash());
@@ -109,11 +107,6 @@ public final class StageHost implements Agent, AutoCloseable {
 
   public SimulatedDisk getDisk() {
     return disk;
-  }
-
-  /** Returns the number of files of the last {@link #reloadFromSnapshot}. */
-  public int getSnapshotFileCount() {
-    return snapshotFileCount;
   }
 
   public long getMetric(String name) {

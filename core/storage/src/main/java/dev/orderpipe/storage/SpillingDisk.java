@@ -2,6 +2,7 @@ package dev.orderpipe.storage;
 
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
+import dev.orderpipe.io.ForwardingDisk;
 import dev.orderpipe.io.Invariants;
 import java.io.IOException;
 import java.util.List;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * file is not durable until {@link #persistFile}, whatever was synced. See
  * journal/bugs/bug-two-full-disks.md.
  */
-final class SpillingDisk implements Disk {
+final class SpillingDisk implements ForwardingDisk {
   /** With less free space, a failed write counts as one to a full disk. */
   private static final long FULL_DISK_BYTES = 64 << 20;
 
@@ -105,28 +106,8 @@ final class SpillingDisk implements Disk {
   }
 
   @Override
-  public void syncDirectory() throws IOException {
-    disk.syncDirectory();
-  }
-
-  @Override
-  public long getFreeBytes() throws IOException {
-    return disk.getFreeBytes();
-  }
-
-  @Override
-  public long getTotalBytes() throws IOException {
-    return disk.getTotalBytes();
-  }
-
-  @Override
-  public long getMaxOpenFiles() {
-    return disk.getMaxOpenFiles();
-  }
-
-  @Override
-  public void pause(long durationNs) {
-    disk.pause(durationNs);
+  public Disk getDelegate() {
+    return disk;
   }
 
   private void releaseContent(String name) {

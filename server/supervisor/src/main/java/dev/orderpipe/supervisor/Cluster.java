@@ -17,7 +17,6 @@ import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.supervisor.split.SplitConnection;
 import dev.orderpipe.supervisor.storage.NodeStorage;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.FileTrees;
@@ -85,14 +84,17 @@ public record Cluster(ClusterDirectory directory, ClusterConfig config) {
     }
   }
 
-  /** Changes all of {@code nodes}, or none if one of them runs. */
-  public void acceptDataLoss(List<NodeConfig> nodes) throws IOException {
+  /** Fails if one of {@code nodes} runs, or has the data of another node. */
+  public void checkStoppedNodes(List<NodeConfig> nodes) throws IOException {
     for (NodeConfig node : nodes) {
       try (NodeStorage storage = openStorage(node)) {
         storage.getDisks().checkOwner(config, node);
       }
     }
-    SplitConnection.storeForkedChild(directory, config);
+  }
+
+  /** Follows {@link #checkStoppedNodes}. */
+  public void acceptDataLoss(List<NodeConfig> nodes) throws IOException {
     for (NodeConfig node : nodes) {
       try (NodeStorage storage = openStorage(node)) {
         storage.getDisks().acceptDataLoss(node.id().role());

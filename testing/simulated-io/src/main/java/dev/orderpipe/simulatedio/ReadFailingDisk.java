@@ -2,13 +2,13 @@ package dev.orderpipe.simulatedio;
 
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
+import dev.orderpipe.io.ForwardingDisk;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** Adds bad sectors to a disk. A file loses its bad sector when it is deleted or replaced. */
-public final class ReadFailingDisk implements Disk {
+public final class ReadFailingDisk implements ForwardingDisk {
   private final Map<String, Long> badPositionsByName = new HashMap<>();
   private final Disk disk;
 
@@ -35,8 +35,8 @@ public final class ReadFailingDisk implements Disk {
   }
 
   @Override
-  public List<String> listFiles() throws IOException {
-    return disk.listFiles();
+  public Disk getDelegate() {
+    return disk;
   }
 
   @Override
@@ -49,26 +49,6 @@ public final class ReadFailingDisk implements Disk {
   public void delete(String name) throws IOException {
     disk.delete(name);
     badPositionsByName.remove(name);
-  }
-
-  @Override
-  public void syncDirectory() throws IOException {
-    disk.syncDirectory();
-  }
-
-  @Override
-  public long getFreeBytes() throws IOException {
-    return disk.getFreeBytes();
-  }
-
-  @Override
-  public long getTotalBytes() throws IOException {
-    return disk.getTotalBytes();
-  }
-
-  @Override
-  public void pause(long durationNs) {
-    disk.pause(durationNs);
   }
 
   private final class ReadFailingFile implements DiskFile {

@@ -36,7 +36,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The dependency rules that make a simulation deterministic and keep the client library small. */
+/** The dependency rules that make a simulation deterministic, and keep the layers apart. */
 class ArchitectureTest {
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
@@ -62,11 +62,12 @@ class ArchitectureTest {
               "protocol multicast consensus control sequencer feed recorder storage replica stages"
                   + " migration node client"));
 
-  /** They read the cluster directory or start the client's threads. A simulation does neither. */
+  /** They read the cluster directory, or start or block threads. A simulation does none of that. */
   private static final DescribedPredicate<JavaClass> BOOTSTRAP_CLASSES =
       belongToAnyOf(
               ClusterDirectory.class, KeyFiles.class, ClusterAccess.class, GatewayClient.class)
-          .or(nameMatching(".*\\.(KeyFile|StoredSlotTables|FutureCompleter.*)"));
+          .or(nameMatching(".*\\.(KeyFile|StoredSlotTables|FutureCompleter.*)"))
+          .or(nameMatching(".*\\.(LiveReceivers|FirstCopyQueue|FeedServer|FeedProgress)\\b.*"));
 
   @Test
   void protocolCodeUsesNoThreads() {

@@ -2,13 +2,13 @@ package dev.orderpipe.recorder.store;
 
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.DiskFile;
+import dev.orderpipe.io.ForwardingDisk;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** A disk with unreadable bytes and failing deletions, which also counts its writes. */
-final class UnreadableDisk implements Disk {
+final class UnreadableDisk implements ForwardingDisk {
   /** By file name. The fault follows a file that is renamed. */
   final Map<String, Long> unreadablePositions = new HashMap<>();
 
@@ -62,8 +62,8 @@ final class UnreadableDisk implements Disk {
   }
 
   @Override
-  public List<String> listFiles() throws IOException {
-    return delegate.listFiles();
+  public Disk getDelegate() {
+    return delegate;
   }
 
   @Override
@@ -81,25 +81,5 @@ final class UnreadableDisk implements Disk {
       throw new IOException("cannot copy " + name + " to the archive");
     }
     delegate.delete(name);
-  }
-
-  @Override
-  public void syncDirectory() throws IOException {
-    delegate.syncDirectory();
-  }
-
-  @Override
-  public long getFreeBytes() throws IOException {
-    return delegate.getFreeBytes();
-  }
-
-  @Override
-  public long getTotalBytes() throws IOException {
-    return delegate.getTotalBytes();
-  }
-
-  @Override
-  public void pause(long durationNs) {
-    delegate.pause(durationNs);
   }
 }

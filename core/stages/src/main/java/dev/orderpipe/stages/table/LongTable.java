@@ -226,10 +226,6 @@ public final class LongTable extends KeyIndex {
     return shared;
   }
 
-  int getTableId() {
-    return tableId;
-  }
-
   TableCapture getCapture() {
     return capture;
   }

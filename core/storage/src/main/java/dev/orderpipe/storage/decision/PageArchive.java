@@ -55,10 +55,6 @@ final class PageArchive {
     }
   }
 
-  long getFirstPageNumber() {
-    return firstPageNumber;
-  }
-
   long getHashSum() {
     return hashSum;
   }

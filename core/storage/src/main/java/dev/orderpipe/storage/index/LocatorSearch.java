@@ -74,10 +74,6 @@ final class LocatorSearch {
     return matchedKeys.nextSetBit(keyIndex);
   }
 
-  boolean hasMatch(int keyIndex) {
-    return matchedKeys.get(keyIndex);
-  }
-
   Candidates getCandidates(int keyIndex) {
     return candidates[keyIndex];
   }

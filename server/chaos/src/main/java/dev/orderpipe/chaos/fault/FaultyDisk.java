@@ -3,13 +3,13 @@ package dev.orderpipe.chaos.fault;
 import dev.orderpipe.io.Disk;
 import dev.orderpipe.io.Disk.Mode;
 import dev.orderpipe.io.DiskFile;
+import dev.orderpipe.io.ForwardingDisk;
 import dev.orderpipe.supervisor.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 
 /** A disk that stalls, or is slow or full, for as long as {@link FaultSwitches} directs. */
-public final class FaultyDisk implements Disk {
+public final class FaultyDisk implements ForwardingDisk {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
 
   private final Disk delegate;
@@ -26,34 +26,14 @@ public final class FaultyDisk implements Disk {
   }
 
   @Override
-  public List<String> listFiles() throws IOException {
-    return delegate.listFiles();
-  }
-
-  @Override
-  public void rename(String sourceName, String targetName) throws IOException {
-    delegate.rename(sourceName, targetName);
-  }
-
-  @Override
-  public void delete(String name) throws IOException {
-    delegate.delete(name);
+  public Disk getDelegate() {
+    return delegate;
   }
 
   @Override
   public void syncDirectory() throws IOException {
     waitWhileStalled();
     delegate.syncDirectory();
-  }
-
-  @Override
-  public void pause(long durationNs) {
-    delegate.pause(durationNs);
-  }
-
-  @Override
-  public long getTotalBytes() throws IOException {
-    return delegate.getTotalBytes();
   }
 
   @Override

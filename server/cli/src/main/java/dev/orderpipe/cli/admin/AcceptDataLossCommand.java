@@ -4,6 +4,7 @@ import dev.orderpipe.cli.support.DirectoryParameter;
 import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.Cluster;
+import dev.orderpipe.supervisor.split.SplitConnection;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;
 import java.util.List;
@@ -46,6 +47,8 @@ public final class AcceptDataLossCommand implements Callable<Integer> {
       throw CommandException.forBadInput(
           "no node of partition " + selected + " is on this machine");
     }
+    cluster.checkStoppedNodes(nodes);
+    SplitConnection.storeForkedChild(cluster.directory(), cluster.config());
     cluster.acceptDataLoss(nodes);
     for (NodeConfig node : nodes) {
       spec.commandLine().getOut().println(node.name() + " accepts the loss at its next start.");

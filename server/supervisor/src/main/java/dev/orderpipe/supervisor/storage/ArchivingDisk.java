@@ -1,7 +1,7 @@
 package dev.orderpipe.supervisor.storage;
 
 import dev.orderpipe.io.Disk;
-import dev.orderpipe.io.DiskFile;
+import dev.orderpipe.io.ForwardingDisk;
 import dev.orderpipe.recorder.store.AuditFile;
 import dev.orderpipe.recorder.store.CopyInProgressException;
 import java.io.IOException;
@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The disk of {@code directory}, which archives an audit file before it is deleted. The copy runs
  * in the background, and each deletion fails until it has succeeded.
  */
-public final class ArchivingDisk implements Disk {
+public final class ArchivingDisk implements ForwardingDisk {
   /** A copy normally takes 0.5 s. After this time it counts as failing, but continues. */
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(30);
 
@@ -74,33 +73,8 @@ public final class ArchivingDisk implements Disk {
   }
 
   @Override
-  public DiskFile open(String name, Mode mode) throws IOException {
-    return delegate.open(name, mode);
-  }
-
-  @Override
-  public List<String> listFiles() throws IOException {
-    return delegate.listFiles();
-  }
-
-  @Override
-  public void syncDirectory() throws IOException {
-    delegate.syncDirectory();
-  }
-
-  @Override
-  public long getTotalBytes() throws IOException {
-    return delegate.getTotalBytes();
-  }
-
-  @Override
-  public long getFreeBytes() throws IOException {
-    return delegate.getFreeBytes();
-  }
-
-  @Override
-  public void pause(long durationNs) {
-    delegate.pause(durationNs);
+  public Disk getDelegate() {
+    return delegate;
   }
 
   /** Copies on at most one other thread, because a network file system can block indefinitely. */

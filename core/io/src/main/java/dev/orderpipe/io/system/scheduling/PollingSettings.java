@@ -4,8 +4,11 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /**
- * How a polling thread uses the operating system. The system properties {@code orderpipe.nio} and
- * {@code orderpipe.spinMicros} override the choices of the factory methods.
+ * How a polling thread uses the operating system. Two system properties override the factory
+ * methods; see journal/datagram-cost.md. {@code orderpipe.nio} avoids all native calls. It is off
+ * because NIO costs more per datagram, and is for a platform on which those calls fail. {@code
+ * orderpipe.spinMicros} gives a library's thread about 50 us less latency per wake-up. It is unset
+ * because spinning occupies a core, and is for a gateway that has one to spare.
  *
  * @param usesNativeCalls whether to bypass NIO where the platform and the JVM's flags allow it
  * @param spinNs how long an idle thread polls before it blocks, while traffic flows

@@ -20,13 +20,13 @@
   </types>
 
   <!-- Sequencer to reply replica: send up to creditBytes of chunks, none before chunkKey. With
-       resend = 1 the replica returns to chunkKey. With urgent = 1 it defers no chunk. The
+       resend = 1 the replica returns to chunkKey. Its bursts are deferralMs apart. The
        sequencer's audit record is durable through durableIndex. -->
   <sbe:message name="DecisionRequest" id="26">
     <field name="chunkKey" id="1" type="int64"/>
     <field name="creditBytes" id="2" type="int32"/>
     <field name="resend" id="3" type="int8"/>
-    <field name="urgent" id="4" type="int8"/>
+    <field name="deferralMs" id="4" type="int8"/>
     <field name="durableIndex" id="5" type="int64"/>
   </sbe:message>
 

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -168,12 +169,14 @@ public final class FrontEndBenchmark {
   private void printResult(Run run, List<LoadThread> threads, double coreLoad, long residentMib) {
     Histogram all = new Histogram(LoadThread.MAX_LATENCY_MICROS, 3);
     long worstP99 = 0;
+    StringJoiner p99BySecond = new StringJoiner(" ", "p99 by second: ", "");
     for (int second = 0; second < measuredSeconds; second++) {
       Histogram latencies = new Histogram(LoadThread.MAX_LATENCY_MICROS, 3);
       for (LoadThread thread : threads) {
         latencies.add(thread.latencies.get(second));
       }
       worstP99 = Math.max(worstP99, latencies.getValueAtPercentile(99));
+      p99BySecond.add(formatMillis(latencies.getValueAtPercentile(99)));
       all.add(latencies);
     }
     System.out.printf(
@@ -192,6 +195,7 @@ public final class FrontEndBenchmark {
         formatMillis(worstP99),
         coreLoad,
         residentMib);
+    System.err.println(p99BySecond);
     threads.stream()
         .filter(thread -> thread.otherResponseCount > 0)
         .limit(1)

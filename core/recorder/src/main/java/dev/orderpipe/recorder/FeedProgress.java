@@ -1,5 +1,6 @@
 package dev.orderpipe.recorder;
 
+import dev.orderpipe.feed.decisions.DecisionSender;
 import dev.orderpipe.io.Environment;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -13,11 +14,18 @@ final class FeedProgress {
   private static final long IDLE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long LIVE_SUBSCRIBER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
+  /**
+   * The scans of {@link GatewayStreams} are at least so far apart, and a datagram per round would
+   * only take the polling threads' time. See journal/order-reports.md.
+   */
+  static final int GATEWAY_DEFERRAL_MS = 2;
+
   /** Advances one phase whenever the ring has new entries. */
   private final Phaser progress = new Phaser(1);
 
   private final Environment environment;
   private volatile long liveSubscriberDeadlineNs;
+  private volatile long liveGatewayDeadlineNs;
   private volatile long idleFromNs;
   private volatile boolean isLive;
 
@@ -65,9 +73,17 @@ final class FeedProgress {
     return coveredNs > timeNs;
   }
 
-  /** Returns whether a subscriber has recently waited for a decision. */
-  boolean hasLiveSubscriber(long nowNs) {
-    return nowNs < liveSubscriberDeadlineNs;
+  /** Returns whether a subscriber or a gateway has recently waited for a decision. */
+  boolean hasLiveReader(long nowNs) {
+    return getDeferralMs(nowNs) < DecisionSender.MAX_DEFERRAL_MS;
+  }
+
+  /** Returns how long the reply replicas may collect decisions before they send them. */
+  int getDeferralMs(long nowNs) {
+    if (nowNs < liveSubscriberDeadlineNs) {
+      return 0;
+    }
+    return nowNs < liveGatewayDeadlineNs ? GATEWAY_DEFERRAL_MS : DecisionSender.MAX_DEFERRAL_MS;
   }
 
   boolean isLive() {
@@ -79,11 +95,15 @@ final class FeedProgress {
   }
 
   void recordLiveSubscriber(long nowNs) {
-    boolean wasLive = hasLiveSubscriber(nowNs);
+    boolean wasLive = nowNs < liveSubscriberDeadlineNs;
     liveSubscriberDeadlineNs = nowNs + LIVE_SUBSCRIBER_TIMEOUT_NS;
     if (!wasLive) {
       environment.wakeUp();
     }
+  }
+
+  void recordLiveGateway(long nowNs) {
+    liveGatewayDeadlineNs = nowNs + LIVE_SUBSCRIBER_TIMEOUT_NS;
   }
 
   void awaitDecision(BooleanSupplier isDecided, int maxWaitMs) throws IOException {

@@ -18,6 +18,10 @@ final class FilterScan {
   private final OrderFilter filter;
   private final int gatewayId;
   private final BulkMessage matches;
+
+  /** A gateway that follows no client holds no answer, so it awaits no record. */
+  private final boolean followsClients;
+
   private long firstUnsentSequence;
   private long nextSequence;
   private long previousDigest;
@@ -42,6 +46,7 @@ final class FilterScan {
     firstUnsentSequence = sequence;
     nextSequence = sequence;
     this.gatewayId = gatewayId;
+    followsClients = !filter.isEmpty();
     this.matches = matches;
     matches.clear();
   }
@@ -84,7 +89,7 @@ final class FilterScan {
 
   /** Returns whether the gateway may be waiting: for a match, or to pass a record of its own. */
   boolean isAwaited() {
-    return hasOwnRecord || matches.getLength() > 0;
+    return (hasOwnRecord && followsClients) || matches.getLength() > 0;
   }
 
   /** Appends the matches since the last call, and the position after them. */

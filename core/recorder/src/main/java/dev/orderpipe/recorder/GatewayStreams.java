@@ -23,7 +23,7 @@ final class GatewayStreams {
   /** The next request proves that the gateway still exists, and renews its filter. */
   private static final long MAX_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final long MIN_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long MIN_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(FeedProgress.GATEWAY_DEFERRAL_MS);
 
   /** Bounds the messages of all streams together. */
   private static final long POLL_INTERVAL_NS_PER_STREAM = TimeUnit.MICROSECONDS.toNanos(300);
@@ -190,7 +190,7 @@ final class GatewayStreams {
       return false;
     }
     if (scan.isAwaited()) {
-      progress.recordLiveSubscriber(nowNs);
+      progress.recordLiveGateway(nowNs);
     } else if (!hasProgressed || nowNs - stream.sendNs < POSITION_INTERVAL_NS) {
       return hasProgressed || nowNs - stream.sendNs < stream.idleTimeoutNs;
     }

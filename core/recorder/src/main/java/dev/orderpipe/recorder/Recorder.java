@@ -189,8 +189,8 @@ public final class Recorder implements Agent, AuditLog, MessageHandler {
     AuditWriter writer = open.writer();
     int entryCount = joiner.joinEntries(writer.getRetainedNumber(), nowNs);
     progress.publishProgress(entryCount > 0, joiner.isLive(nowNs), nowNs);
-    decisions.setDemand(log.getCommitIndex(), progress.hasLiveSubscriber(nowNs));
-    if (progress.hasLiveSubscriber(nowNs) && log.getState() == MemberState.ACTIVE) {
+    decisions.setDemand(log.getCommitIndex(), progress.getDeferralMs(nowNs));
+    if (progress.hasLiveReader(nowNs) && log.getState() == MemberState.ACTIVE) {
       progress.publishLogEnd(log.getLastIndex(), joiner.getLastJoinedIndex(), nowNs);
     }
     requestSyncIfDue(writer);

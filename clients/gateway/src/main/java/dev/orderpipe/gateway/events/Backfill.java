@@ -37,6 +37,9 @@ public final class Backfill {
   private final RingFactory rings;
   private @Nullable Pass pass;
 
+  /** All subscriptions were complete at this version. It saves listing 10,000 of them per step. */
+  private long completeFilterVersion = -1;
+
   Backfill(OrderEvents events, FeedFollower.FeedFactory feeds, RingFactory rings) {
     this.events = events;
     this.feeds = feeds;
@@ -56,12 +59,24 @@ public final class Backfill {
 
   private @Nullable Pass tryStartPass() throws IOException {
     long resetCount = events.getResetCount();
-    List<Subscription> subscriptions = events.listSubscriptions();
+    List<Subscription> subscriptions;
+    events.lock.lock();
+    try {
+      if (completeFilterVersion == events.getFilterVersion()) {
+        return null;
+      }
+      subscriptions = events.listSubscriptions();
+      if (subscriptions.stream().allMatch(subscription -> subscription.isComplete)) {
+        completeFilterVersion = events.getFilterVersion();
+        return null;
+      }
+    } finally {
+      events.lock.unlock();
+    }
     boolean mayStart =
-        subscriptions.stream().anyMatch(subscription -> !subscription.isComplete)
-            && subscriptions.stream()
-                .flatMapToLong(subscription -> LongStream.of(subscription.startSequences))
-                .noneMatch(sequence -> sequence == Long.MAX_VALUE);
+        subscriptions.stream()
+            .flatMapToLong(subscription -> LongStream.of(subscription.startSequences))
+            .noneMatch(sequence -> sequence == Long.MAX_VALUE);
     return mayStart ? new Pass(subscriptions, resetCount) : null;
   }
 

@@ -27,10 +27,15 @@ final class OrderBook {
   private final AtomicLong evictedOrderCount = new AtomicLong();
   private long openBytes;
 
-  /** Indexes the records of {@code ring}. */
+  /** For a book that is usually small. */
   OrderBook(EventRing ring) {
+    this(ring, /* expectedOrderCount= */ 0);
+  }
+
+  /** Indexes the records of {@code ring}. */
+  OrderBook(EventRing ring, int expectedOrderCount) {
     this.ring = ring;
-    index = new OrderIndex(ring.getSecret());
+    index = new OrderIndex(ring.getSecret(), expectedOrderCount);
     for (long offset = ring.getHead(); offset < ring.getTail(); offset += ring.getLength(offset)) {
       if (ring.getKind(offset) == EventRing.PADDING) {
         continue;

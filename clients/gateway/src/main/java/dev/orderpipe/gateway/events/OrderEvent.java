@@ -157,6 +157,16 @@ public final class OrderEvent {
     };
   }
 
+  /** Returns the client whose order, cancel or replace has caused the event, or 0. */
+  public long getRequesterHash() {
+    return switch (cause) {
+      case ORDER -> clientHash;
+      case CANCEL -> cancelClientHash;
+      case REPLACE -> replaceClientHash;
+      default -> 0;
+    };
+  }
+
   /** Returns the ID of the last replace that took effect, or else the order's own. */
   public TextField getCurrentId() {
     return replaceId.getLength() > 0 ? replaceId : id;

@@ -39,6 +39,9 @@ public final class OrderEvents {
 
   private static final long USE_STORE_INTERVAL_MICROS = TimeUnit.HOURS.toMicros(1);
 
+  /** The two events of a short order that is cancelled or filled. */
+  private static final int BYTES_PER_ORDER = 224;
+
   /** A feed that has not answered for so long is unavailable. */
   public static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
 
@@ -57,12 +60,14 @@ public final class OrderEvents {
   private final OrderProjection projection;
   private final Clock clock;
   private @Nullable OrderFilter filter;
+
+  /** Grows whenever a subscription becomes incomplete, and at some other changes of the filter. */
   private long filterVersion;
 
   public OrderEvents(EventRing ring, Supplier<PartitionMap> partitions, Clock clock) {
     this.partitions = partitions;
     this.clock = clock;
-    book = new OrderBook(ring);
+    book = new OrderBook(ring, ring.getCapacity() / BYTES_PER_ORDER);
     projection =
         new OrderProjection(
             book,

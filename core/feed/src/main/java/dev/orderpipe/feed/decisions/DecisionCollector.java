@@ -23,7 +23,7 @@ public final class DecisionCollector implements Agent, MessageHandler {
   private final DecisionSource[] sources = new DecisionSource[NodeId.GROUP_SIZE];
   private final Clock clock;
   private boolean isBusy;
-  private boolean isUrgent;
+  private int deferralMs = DecisionSender.MAX_DEFERRAL_MS;
   private long durableIndex;
 
   public DecisionCollector(Transport transport, Clock clock) {
@@ -88,10 +88,10 @@ public final class DecisionCollector implements Agent, MessageHandler {
     durableIndex = index;
   }
 
-  /** With {@code urgent}, the replicas send each round's decisions at once. */
-  public void setDemand(long commitIndex, boolean urgent) {
+  /** The replicas wait {@code newDeferralMs} between two bursts of decisions. */
+  public void setDemand(long commitIndex, int newDeferralMs) {
     isBusy = commitIndex >= getNextIndex();
-    isUrgent = urgent;
+    deferralMs = newDeferralMs;
   }
 
   @Override
@@ -107,8 +107,8 @@ public final class DecisionCollector implements Agent, MessageHandler {
   public int doWork(long nowNs) {
     int requestCount = 0;
     for (DecisionSource source : sources) {
-      if (nowNs >= source.getRequestDeadlineNs(isBusy, isUrgent)) {
-        source.sendRequest(isUrgent, durableIndex, nowNs);
+      if (nowNs >= source.getRequestDeadlineNs(isBusy, deferralMs)) {
+        source.sendRequest(deferralMs, durableIndex, nowNs);
         requestCount++;
       }
     }
@@ -119,7 +119,7 @@ public final class DecisionCollector implements Agent, MessageHandler {
   public long getNextDeadlineNs() {
     long deadlineNs = Long.MAX_VALUE;
     for (DecisionSource source : sources) {
-      deadlineNs = Math.min(deadlineNs, source.getRequestDeadlineNs(isBusy, isUrgent));
+      deadlineNs = Math.min(deadlineNs, source.getRequestDeadlineNs(isBusy, deferralMs));
     }
     return deadlineNs;
   }

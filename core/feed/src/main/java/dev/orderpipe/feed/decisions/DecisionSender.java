@@ -24,7 +24,9 @@ import java.util.concurrent.TimeUnit;
  */
 public final class DecisionSender implements Agent, MessageHandler {
   /** Without a live subscriber, a sequencer gets many rounds in one burst. */
-  private static final long DEFERRAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+  public static final int MAX_DEFERRAL_MS = 20;
+
+  private static final long MAX_DEFERRAL_NS = TimeUnit.MILLISECONDS.toNanos(MAX_DEFERRAL_MS);
 
   private static final int HEADER_BYTES = DecisionsEncoder.BLOCK_LENGTH;
 
@@ -33,7 +35,7 @@ public final class DecisionSender implements Agent, MessageHandler {
     final Outbox outbox;
     long durableIndex;
     int creditBytes;
-    boolean isUrgent;
+    long deferralNs;
     boolean isAnswerDue;
 
     long sentNs;
@@ -110,10 +112,10 @@ public final class DecisionSender implements Agent, MessageHandler {
     }
     if (receiver.creditBytes < DecisionRing.MAX_CHUNK_BYTES) {
       // A backlog is limited by the credit alone.
-      receiver.sentNs -= DEFERRAL_NS;
+      receiver.sentNs -= MAX_DEFERRAL_NS;
     }
     receiver.creditBytes = Math.min(request.creditBytes(), DecisionSource.MAX_CREDIT_BYTES);
-    receiver.isUrgent = request.urgent() != 0;
+    receiver.deferralNs = TimeUnit.MILLISECONDS.toNanos(Math.clamp(request.deferralMs(), 0, MAX_DEFERRAL_MS));
     receiver.isAnswerDue = true;
     receiver.durableIndex = request.durableIndex();
     ring.markRecorded(
@@ -149,9 +151,9 @@ public final class DecisionSender implements Agent, MessageHandler {
 
   private long getDeadlineNs(Receiver receiver) {
     if (canSendChunk(receiver)) {
-      return receiver.sentNs + (receiver.isUrgent ? 0 : DEFERRAL_NS);
+      return receiver.sentNs + receiver.deferralNs;
     }
-    return receiver.isAnswerDue ? receiver.sentNs + DEFERRAL_NS : Long.MAX_VALUE;
+    return receiver.isAnswerDue ? receiver.sentNs + MAX_DEFERRAL_NS : Long.MAX_VALUE;
   }
 
   private static boolean canSendChunk(Receiver receiver) {

@@ -33,7 +33,7 @@ final class DecisionSource {
   private int creditBytes;
   private boolean hasGap;
   private boolean isHalfFull;
-  private boolean isUrgent;
+  private int requestedDeferralMs = DecisionSender.MAX_DEFERRAL_MS;
 
   DecisionSource(Outbox outbox) {
     this.outbox = outbox;
@@ -87,8 +87,8 @@ final class DecisionSource {
   }
 
   /** {@code isBusy} tells whether the sequencer has committed batches that lack decisions. */
-  long getRequestDeadlineNs(boolean isBusy, boolean urgent) {
-    if (urgent != isUrgent) {
+  long getRequestDeadlineNs(boolean isBusy, int deferralMs) {
+    if (deferralMs != requestedDeferralMs) {
       return requestNs;
     } else if (computeCredit() == MAX_CREDIT_BYTES && hasGap) {
       return requestNs + RESEND_INTERVAL_NS;
@@ -98,7 +98,7 @@ final class DecisionSource {
     return requestNs + (isBusy ? BUSY_INTERVAL_NS : IDLE_INTERVAL_NS);
   }
 
-  void sendRequest(boolean urgent, long durableIndex, long nowNs) {
+  void sendRequest(int deferralMs, long durableIndex, long nowNs) {
     creditBytes = computeCredit();
     int offset = outbox.claim(MessageType.DECISION_REQUEST, DecisionRequestEncoder.BLOCK_LENGTH);
     request
@@ -107,9 +107,9 @@ final class DecisionSource {
         .creditBytes(creditBytes)
         .durableIndex(durableIndex)
         .resend(Flags.encode(hasGap))
-        .urgent(Flags.encode(urgent));
+        .deferralMs((byte) deferralMs);
     requestNs = nowNs;
-    isUrgent = urgent;
+    requestedDeferralMs = deferralMs;
     hasGap = false;
   }
 

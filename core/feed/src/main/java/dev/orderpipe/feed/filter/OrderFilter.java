@@ -87,6 +87,12 @@ public final class OrderFilter {
     addHash(hashKey(key));
   }
 
+  /** Returns whether no order can be selected. */
+  public boolean isEmpty() {
+    return accounts.firstAccounts.length + accounts.sortedGroups.length == 0
+        && LongStream.of(words).allMatch(word -> word == 0);
+  }
+
   /** Returns whether a filter that is created for the present keys would be larger. */
   public boolean isUndersized() {
     return words.length < MAX_WORD_COUNT && (long) keyCount * BITS_PER_KEY > words.length * 64L;

@@ -66,30 +66,18 @@ final class ClientExchanges {
   }
 
   /** Returns the oldest unreported exchange that may be the request behind {@code event}. */
-  @Nullable RequestLifecycle findCause(OrderEvent event, Subscription client) {
+  @Nullable RequestLifecycle findCause(OrderEvent event) {
     return switch (event.cause) {
-      case ORDER ->
-          findRequest(
-              RequestType.ORDER, event.id, event, event.clientHash == client.getClientHash());
-      case CANCEL ->
-          findRequest(
-              RequestType.CANCEL,
-              event.cancelId,
-              event,
-              event.cancelClientHash == client.getClientHash());
-      case REPLACE ->
-          findRequest(
-              RequestType.REPLACE,
-              event.pendingReplaceId,
-              event,
-              event.replaceClientHash == client.getClientHash());
+      case ORDER -> findRequest(RequestType.ORDER, event.id, event);
+      case CANCEL -> findRequest(RequestType.CANCEL, event.cancelId, event);
+      case REPLACE -> findRequest(RequestType.REPLACE, event.pendingReplaceId, event);
       default -> null;
     };
   }
 
   private @Nullable RequestLifecycle findRequest(
-      RequestType type, TextField id, OrderEvent event, boolean isOwnRequest) {
-    for (RequestLifecycle exchange = isOwnRequest ? first : null;
+      RequestType type, TextField id, OrderEvent event) {
+    for (RequestLifecycle exchange = first;
         exchange != null;
         exchange = exchange.next) {
       FixRequest request = exchange.request;

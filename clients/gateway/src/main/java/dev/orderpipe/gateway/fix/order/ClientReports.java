@@ -160,6 +160,12 @@ final class ClientReports {
     }
   }
 
+  /** Returns whether {@link #offerEvent} would have to wait for the result of a request. */
+  boolean awaitsResultFor(OrderEvent event) {
+    RequestLifecycle cause = findCause(event);
+    return cause != null && cause.awaitsFirstDecision();
+  }
+
   boolean isBusy() {
     return laggingCursor != null || !massStatuses.isEmpty();
   }
@@ -328,8 +334,7 @@ final class ClientReports {
             position, router.findHistoryId(event), event.isBulk() ? event.orderSequence : 0);
     if (!sentReports.containsKey(key) && client.permissions().accounts().contains(event.account)) {
       sendEarlierAnswers(event);
-      RequestLifecycle cause =
-          event.gatewayId == router.gatewayId ? exchanges.findCause(event, subscription) : null;
+      RequestLifecycle cause = findCause(event);
       if (cause != null && cause.awaitsFirstDecision()) {
         return false;
       }
@@ -343,6 +348,12 @@ final class ClientReports {
       routesByOrder.remove(hashOrder(event));
     }
     return true;
+  }
+
+  private @Nullable RequestLifecycle findCause(OrderEvent event) {
+    return event.gatewayId == router.gatewayId && event.getRequesterHash() == subscription.getClientHash()
+        ? exchanges.findCause(event)
+        : null;
   }
 
   private void sendEvent(OrderEvent event, @Nullable RequestLifecycle cause) {

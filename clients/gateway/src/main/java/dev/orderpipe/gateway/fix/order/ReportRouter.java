@@ -30,6 +30,12 @@ final class ReportRouter implements Agent, OrderViewer {
   private static final int MAX_EVENTS_PER_CYCLE = 128;
   private static final long SLICE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /**
+   * A round waits so long for the results that its events have overtaken, which is cheaper than a
+   * cursor per client. Afterwards, only the clients of the missing results wait.
+   */
+  private static final long MAX_RESULT_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
   /** Each client's timers are checked in one of so many slices. */
   private static final int SLICE_COUNT = 10;
 
@@ -64,6 +70,7 @@ final class ReportRouter implements Agent, OrderViewer {
   // A round reads the events before endOffset, and has then passed the roundSequences.
   private boolean isInRound;
   private long endOffset;
+  private long resultDeadlineNs;
   private long[] roundSequences = {};
   private long[] passedSequences = {};
 
@@ -201,8 +208,7 @@ final class ReportRouter implements Agent, OrderViewer {
     runningNs += Math.clamp(nowNs - cycleNs, 0, MAX_CYCLE_NS);
     cycleNs = nowNs;
     int workCount = 0;
-    if (isInRound || hasNews) {
-      continueRound();
+    if ((isInRound || hasNews) && tryContinueRound()) {
       workCount++;
     }
     if (nowNs >= nextSliceNs) {
@@ -224,6 +230,7 @@ final class ReportRouter implements Agent, OrderViewer {
   private void startRound() {
     hasNews = false;
     isInRound = true;
+    resultDeadlineNs = runningNs + MAX_RESULT_WAIT_NS;
     if (roundSequences.length != pipeline.getPartitionCount()) {
       roundSequences = new long[pipeline.getPartitionCount()];
     }
@@ -233,13 +240,17 @@ final class ReportRouter implements Agent, OrderViewer {
     endOffset = events.getEndOffset();
   }
 
-  private void continueRound() {
+  /** Returns false if the next event awaits a result. */
+  private boolean tryContinueRound() {
     if (!isInRound) {
       startRound();
     }
     for (int count = 0; count < MAX_EVENTS_PER_CYCLE && getOffset() < endOffset; count++) {
       OrderEvent event = cursor.nextChange(endOffset, this);
-      if (event != null) {
+      if (event != null && runningNs < resultDeadlineNs && awaitsResultFor(event)) {
+        cursor.seekOffset(cursor.getEventOffset());
+        return false;
+      } else if (event != null) {
         offerEvent(event);
       } else if (cursor.pollLoss()) {
         boolean isReset = resetCount != events.getResetCount();
@@ -254,6 +265,12 @@ final class ReportRouter implements Agent, OrderViewer {
       roundSequences = unusedSequences;
       releaseAnswers();
     }
+    return true;
+  }
+
+  private boolean awaitsResultFor(OrderEvent event) {
+    ClientReports requester = clientsByHash.get(event.getRequesterHash());
+    return requester != null && requester.awaitsResultFor(event);
   }
 
   private void offerEvent(OrderEvent event) {

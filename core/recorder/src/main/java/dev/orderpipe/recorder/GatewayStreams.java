@@ -23,7 +23,8 @@ final class GatewayStreams {
   /** The next request proves that the gateway still exists, and renews its filter. */
   private static final long MAX_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final long MIN_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(FeedProgress.GATEWAY_DEFERRAL_MS);
+  private static final long MIN_POLL_INTERVAL_NS =
+      TimeUnit.MILLISECONDS.toNanos(FeedProgress.GATEWAY_DEFERRAL_MS);
 
   /** Bounds the messages of all streams together. */
   private static final long POLL_INTERVAL_NS_PER_STREAM = TimeUnit.MICROSECONDS.toNanos(300);

@@ -35,9 +35,12 @@ final class OrderIndex {
 
   private final long seed;
 
-  /** It holds {@code expectedKeyCount} keys before it rehashes them, which takes 0.1 s per million. */
+  /**
+   * It holds {@code expectedKeyCount} keys before it rehashes them, which takes 0.1 s per million.
+   */
   OrderIndex(long seed, int expectedKeyCount) {
-    offsetsByKey = new Long2LongHashMap((int) (expectedKeyCount / LOAD_FACTOR), LOAD_FACTOR, ABSENT);
+    offsetsByKey =
+        new Long2LongHashMap((int) (expectedKeyCount / LOAD_FACTOR), LOAD_FACTOR, ABSENT);
     this.seed = seed;
   }
 

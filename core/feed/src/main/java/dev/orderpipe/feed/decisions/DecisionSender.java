@@ -115,7 +115,8 @@ public final class DecisionSender implements Agent, MessageHandler {
       receiver.sentNs -= MAX_DEFERRAL_NS;
     }
     receiver.creditBytes = Math.min(request.creditBytes(), DecisionSource.MAX_CREDIT_BYTES);
-    receiver.deferralNs = TimeUnit.MILLISECONDS.toNanos(Math.clamp(request.deferralMs(), 0, MAX_DEFERRAL_MS));
+    receiver.deferralNs =
+        TimeUnit.MILLISECONDS.toNanos(Math.clamp(request.deferralMs(), 0, MAX_DEFERRAL_MS));
     receiver.isAnswerDue = true;
     receiver.durableIndex = request.durableIndex();
     ring.markRecorded(

@@ -1,7 +1,6 @@
 package dev.orderpipe.gateway.fix.order;
 
 import dev.orderpipe.gateway.events.OrderEvent;
-import dev.orderpipe.gateway.events.Subscription;
 import dev.orderpipe.gateway.fix.store.RequestJournal;
 import dev.orderpipe.protocol.TextField;
 import dev.orderpipe.protocol.TradingDays;
@@ -75,11 +74,8 @@ final class ClientExchanges {
     };
   }
 
-  private @Nullable RequestLifecycle findRequest(
-      RequestType type, TextField id, OrderEvent event) {
-    for (RequestLifecycle exchange = first;
-        exchange != null;
-        exchange = exchange.next) {
+  private @Nullable RequestLifecycle findRequest(RequestType type, TextField id, OrderEvent event) {
+    for (RequestLifecycle exchange = first; exchange != null; exchange = exchange.next) {
       FixRequest request = exchange.request;
       if (request.account == event.account
           && request.type == type

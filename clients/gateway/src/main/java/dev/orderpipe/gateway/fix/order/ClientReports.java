@@ -351,7 +351,8 @@ final class ClientReports {
   }
 
   private @Nullable RequestLifecycle findCause(OrderEvent event) {
-    return event.gatewayId == router.gatewayId && event.getRequesterHash() == subscription.getClientHash()
+    return event.gatewayId == router.gatewayId
+            && event.getRequesterHash() == subscription.getClientHash()
         ? exchanges.findCause(event)
         : null;
   }

@@ -24,7 +24,7 @@ final class AdmissionControl {
   }
 
   /**
-   * In an overload, the backlog need only replacement the window, so its delay is half a round
+   * In an overload, the backlog need only refill the window, so its delay is half a round
    * trip.
    */
   boolean checkOverload(Buffer record, long submitNs) {

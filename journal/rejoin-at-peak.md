@@ -176,4 +176,31 @@ sampled every 20 ms, showed 50 to 130 MB of writes at each of them.
 | P6, 108 and 112 ms | Linux writes a dirty file back after 30 s, all at once. `replay`'s spool and results are on the disk that holds all three servers' images, so the stalls came at 5, 36 and 67 s, and at 31 and 62 s | `replay` starts the write-back of both after every 256 KiB. That also helps a cluster that shares its machine |
 | `old-disk` was 1.9 and 9.0 s late | The emulation's copy shares its blocks, so each later sync adds an entry to the journal of XFS. The next mount waits for the disk once per entry: 1.1 and 2.5 ms each, in two trials | The loop device is buffered during that mount: 0.16 and 0.29 ms. The faults are unchanged |
 
-Deleting the data was the first suspect for `old-disk`, and takes 1 ms. The other stalls came from other programs' files, which nothing in the product can pace.
+The same 70 s then had no delay above 23 ms outside the two failovers, in one run. Deleting the data was the first suspect for `old-disk`, and takes 1 ms. The other stalls came from other programs' files, which nothing in the product can pace.
+
+## A third timeline, with the tables off the heap
+
+One run of `run-restart 3 4 'kill all'` with the late day's state, on 16 otherwise idle cores of the Xeon VM. Times are seconds from `up`.
+
+| Phase | Ends after: sequencer, order, risk, reply | CPU seconds in the first 12 s | Must it be done? |
+|---|---|--:|---|
+| `up`, the supervisor, JVM start, class loading | 2.9 with the log's scan, 2.0, 1.5, 1.5 | About 3.5 | Yes. The class data archive is in use |
+| A new checkpoint | 2.4 | | It replaces a replay of 10 s |
+| Transfer | 5.3, 4.0, 2.8, 2.5 | 0.9 | Yes |
+| Load, with its page faults and the index's filter | 4.5 for order, 6.5 for risk, 2.7 for reply | About 4.5 | Yes. 10,000,000 rows take 2.1 to 2.6 in a cold JVM by themselves |
+| The order stage's warm-up; the audit record's backfill | 3.4; 7.9 | 0.5; 1.2 | |
+| C1; C2 | Throughout | 3.7; 9.1 | Only without a cache of compiled code |
+| The stream and its backlog | 10.1, 12.1, 10.1, 4.3 | About 21 | Yes: 1.9 per second, as for a member |
+| The wait until readmission | 10.4, 12.4, 10.4, 4.6 | | 0.3 s |
+
+The machine was saturated throughout, and three nodes finished within 2 s. With F CPU seconds of fixed work, and a stream that takes 1.9 of the 4 cores from 1.5 s on, the limit is
+(F - 1.5 x 1.9) / 2.1 s. F is 23, which gives 9.6 s against the 12.4 measured; the rest is idle time at both ends, when only one thread can run. **Even without any compilation it would be 3.5 s, plus that 2.8 s.**
+The compilers are 55% of F, and no other part exceeds 20%.
+
+When all three machines restarted, the partition was available after 7.3 s. A leader was active after 2.9 s. The order stage replayed until 5.7 to 6.0 s, and the risk tables were loaded after 6.1 to 7.0 s.
+
+| Idea | Result |
+|---|---|
+| The AOT cache with method profiles | Not tried again: it failed [three](jvm-options.md#start-up) [times](warm-up.md#the-aot-cache-again) [before](restart-compilation.md#failures). It holds no compiled code |
+| The load's four threads contend on C1's profile counters | True if C2 never runs: 204 CPU seconds instead of 2.7. But beside three busy processes, four threads took 2.4 and 2.6 s, two 2.1 and 2.3, and one 2.1 and 2.3. Four are faster on free cores, so they stay |
+| Start the sequencer and the reply replica last, which spares their share of the stream | Not built. By the formula it gains about 1 s, and the log would stay longer without its third copy |

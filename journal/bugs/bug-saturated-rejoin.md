@@ -45,3 +45,16 @@ of `laggingLeaderYieldsOnceBothPeersAreAvailable`. Now the other peer must be ac
 
 **Tests.** The expected failure `saturatedMachineRejoins` asked that a machine be readmitted at 400 us for good, which `saturatedMachineCannotStayAMemberEither` rules out.
 `saturatedMachineRejoinsOnceItSustainsTheLoad` replaces it, with the same load, seed, timeout and 400 us, which end after 2 or 8 s. It also demands no refusal and no delay above 10 ms.
+
+## A permanent saturation
+
+Those cases let the saturation end, so none covered the limit itself. A sweep did, with a power loss of 5 s, and equal results for intact and empty disks:
+
+| Cost per datagram, us | 30 to 50 | 60 to 100 | 150, 200 |
+|---|---|---|---|
+| As a member | Stays for 10 s | Is ejected within 1.2 s | Is ejected |
+| After a restart | Readmitted within 0.5 s | Within 1 s | Not in 15 s |
+
+So a rejoin ends at twice the highest cost that a member sustains, and the product needed no change. `rejoinEndsAtAPermanentCostThatEjectsAMember` measures the ejecting cost, and demands a rejoin at it.
+Its first two versions restarted the machine that had just been ejected, and failed: at a cost that it cannot sustain, its nodes were readmitted and ejected in turn, and never all four at once.
+The promise does not cover that, so the restart now has a new cluster. The independent tester has read the case.

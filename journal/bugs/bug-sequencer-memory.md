@@ -43,3 +43,4 @@ The next run found 446 MiB. Native memory tracking showed 51 MiB of direct buffe
 and kept it for a later thread. The private nodes have about 38 workers, and no later thread needed their buffers. The earlier guess, that the code of four roles made the difference, explains only 5 MiB.
 
 A read or write now borrows a buffer from a pool without a lock, so a process has as many as it has concurrent transfers. `TransferBuffersTest.idleThreadsHoldNoNativeMemory` tests that.
+In the first 70 s of the fixed schedule, the peaks fell from 400 to 405 MiB to 353 to 377, in one run each.

@@ -44,3 +44,5 @@ In the simulator, with 2,000 requests/s, the two spare segments of the default s
 |---|---|
 | Trim the log when one audit record has the rows | Those rows would be on one disk, and the audit promises two |
 | A durable reserve for the audit record and `log-base` | `audit`, `backup` and `trust-disk` read those files from the directory, and would find an old base whose segments have been overwritten. The leader would also need its followers' free segments, to keep room for the two checkpoints that free them |
+
+A minimum reserve of 16 MiB, as the stages have, would pass that test. It was not added, because the default settings already keep 64 MiB, so it would change only the test's cluster.

@@ -23,10 +23,7 @@ final class AdmissionControl {
     this.control = control;
   }
 
-  /**
-   * In an overload, the backlog need only refill the window, so its delay is half a round
-   * trip.
-   */
+  /** In an overload, the backlog need only refill the window, so its delay is half a round trip. */
   boolean checkOverload(Buffer record, long submitNs) {
     // Retries queued behind timed-out requests would time out too, and so sustain the overload.
     boolean isAtLimit =

@@ -12,10 +12,10 @@ final class Availability {
   private final Backlog backlog;
   private final RequestWindow window;
 
-  /** Until then, a stall refuses nothing. */
+  /** Before this time, a stalled partition causes no refusal. */
   private long switchoverEndNs = Long.MIN_VALUE;
 
-  /** Until then, a child that has not been available yet counts as available. */
+  /** Before this time, a split's child counts as available although it has never answered. */
   private long promotionEndNs = Long.MIN_VALUE;
 
   Availability(

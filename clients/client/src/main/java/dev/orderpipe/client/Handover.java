@@ -20,7 +20,10 @@ final class Handover {
     child.startHandover(parent);
   }
 
-  /** Releases the child's requests if the parent can redirect no more, and returns whether. */
+  /**
+   * Releases the child's requests once the parent has none left to redirect. Returns true if it
+   * did.
+   */
   boolean tryFinish() {
     if (parent.getBacklog().isInHandover()) {
       return false;

@@ -46,7 +46,10 @@ final class OverloadDetector {
   private boolean hasRefusalInPeriod;
   private int growingSampleCount;
 
-  /** A sample without a surge subtracts only one, because every stall of the partition is one. */
+  /**
+   * A sample without a surge decrements this instead of resetting it, because a stall of the
+   * partition also gives such a sample.
+   */
   private int surgeSampleCount;
 
   private int slowSampleCount;

@@ -156,7 +156,7 @@ final class PartitionClient {
       link.recordSentRequests();
     }
     if (hasOverloadStarted) {
-      // The leader must know before it takes its load for a slow machine.
+      // Without this report, the leader would attribute the overload's delays to a slow machine.
       admission.reportRefusal();
       control.sendProbes(session, /* isPeriodic= */ false, nowNs);
     }
@@ -380,7 +380,7 @@ final class PartitionClient {
       progress.restart(nowNs);
     }
     if (session.isLost() && session.isOperator()) {
-      // Nothing fences an operator: its session expired while it was paused or cut off.
+      // An operator's session is never fenced, so it has expired during a pause or an isolation.
       session = context.createSession();
       sender = new RequestSender(context, backlog, window, progress);
       replies.clear();

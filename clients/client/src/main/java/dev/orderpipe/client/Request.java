@@ -328,7 +328,9 @@ public final class Request extends CommandRequest {
     return this;
   }
 
-  /** Adds the sender's time for the audit. Like the next two, it is not one of the values. */
+  /**
+   * Adds the sender's time for the audit. Like the trader and the capacity, a retry may change it.
+   */
   public Request setTransactTimeMicros(long epochMicros) {
     checkHasId("a transact time");
     encoder.setTransactTimeMicros(epochMicros);

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Compares the senders' digests with the accepted chain, and merges the marks of equal ones.
  *
- * <p>A batch is <em>endorsed</em> for a receiver if the sender in its own replica index has
+ * <p>A batch is <em>endorsed</em> for a receiver if the sender with its own replica index has
  * computed it, or two senders have. Two receivers never share a replica index, so a batch that is
  * endorsed for two was computed by two distinct senders.
  */

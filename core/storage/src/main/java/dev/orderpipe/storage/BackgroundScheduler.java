@@ -74,8 +74,8 @@ public final class BackgroundScheduler {
   }
 
   /**
-   * Blocks for at most two time slices, until the wall clock is in this replica index's. For work
-   * in many steps.
+   * Blocks for at most two time slices, until the wall clock is in this replica's time slice. For
+   * work in many steps.
    */
   public void waitForTimeSlice() {
     Assignment current = assignment;

@@ -79,7 +79,7 @@ class AuditLogSimulationTest {
     assertRecordsAreComplete(cluster);
   }
 
-  /** Seed 1229. */
+  /** Found by simulator seed 1229. */
   @Test
   void restartedSequencerCountsAsACopyOnlyOnceItHasVerifiedItsRecord() throws IOException {
     SimulatedCluster cluster = startClusterWithManyFiles();

@@ -63,7 +63,7 @@ class RegressionScenarioTest {
     assertThat(last.getConfig().address()).isEqualTo(first.getConfig().address());
   }
 
-  /** Seed 5144. */
+  /** Found by simulator seed 5144. */
   @Test
   void idleClusterReadmitsAReplicaWhoseLossHasEnded() {
     int leaderReplicaIndex = cluster.findLeader(0).orElseThrow().getConfig().id().replicaIndex();
@@ -95,7 +95,7 @@ class RegressionScenarioTest {
     assertThat(metrics.register("replica_checkpoints_total").get()).isPositive();
   }
 
-  /** Seed 720,198. */
+  /** Found by simulator seed 720,198. */
   @Test
   void subscriberKeepsItsIdWhileItsPollsFail() {
     cluster.getGroup(0, Role.SEQUENCER).forEach(SimulatedNode::crash);

@@ -32,7 +32,10 @@ import java.util.concurrent.TimeUnit;
 public final class ApiServer implements AutoCloseable {
   private static final long STOP_TIMEOUT_MILLIS = 1_000;
 
-  /** A connection reads this much per turn, so that a busy one cannot starve the others. */
+  /**
+   * A connection reads this much per iteration of its event loop, so that a busy one cannot starve
+   * the others.
+   */
   private static final int READ_BYTES = 4 << 10;
 
   private final EventLoopGroup loops;

@@ -7,7 +7,9 @@ import java.nio.channels.SocketChannel;
 
 /** An unencrypted connection. */
 record PlainStream(SocketChannel channel) implements ByteStream {
-  /** About 25 requests, which bounds both a connection's memory and its turn in an overload. */
+  /**
+   * About 25 requests, which bounds both a connection's memory and its time slice in an overload.
+   */
   private static final int READ_BYTES = 4 << 10;
 
   @Override

@@ -5,8 +5,7 @@ import java.util.Arrays;
 
 /**
  * Distinguishes loss in the whole network from the loss of one node or machine. The control group
- * for a node is the traffic between the other two replica indexes, which its own fault cannot
- * affect.
+ * for a node is the traffic between the other two machines, which its own fault cannot affect.
  */
 final class BackgroundLoss {
   /** At 0.2% loss, a run of this many datagrams without a loss has a probability of 0.25%. */
@@ -67,10 +66,7 @@ final class BackgroundLoss {
     return runs[senderReplicaIndex][receiverReplicaIndex].isComplete();
   }
 
-  /**
-   * Returns whether the other two replica indexes lose enough between them to explain a node's
-   * losses.
-   */
+  /** Returns whether the other two machines lose enough between them to explain a node's losses. */
   boolean isSevereFor(NodeId node) {
     int first = node.getPeer(0).replicaIndex();
     int second = node.getPeer(1).replicaIndex();
@@ -83,8 +79,7 @@ final class BackgroundLoss {
   }
 
   /**
-   * Returns true once after each period of loss from one of the other two replica indexes to the
-   * other.
+   * Returns true once after each period of loss from one of the other two machines to the other.
    */
   boolean pollEndOfLoss(NodeId node) {
     boolean hasEnded = (endedReplicas & (1 << node.replicaIndex())) != 0;

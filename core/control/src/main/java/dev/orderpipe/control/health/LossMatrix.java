@@ -106,9 +106,8 @@ final class LossMatrix {
     }
 
     /**
-     * Returns the evidence that the node loses datagrams with both other replica indexes, of which
-     * one loses none with the other. A faulty machine in that other replica index then cannot hide
-     * the node's fault.
+     * Returns the evidence that the node loses datagrams with both other machines, of which one
+     * loses none with the other. A fault of that other machine then cannot hide the node's fault.
      */
     private double getExclusiveEvidence(NodeId node) {
       double evidence = 0;
@@ -229,7 +228,7 @@ final class LossMatrix {
         sender, receiver, receivedCount, lostCount, causedByReceiver && !causedBySender);
   }
 
-  /** Gateways are spread over the replica indexes, so no single gateway can get a node ejected. */
+  /** Gateways are spread over the three scores, so no single gateway can get a node ejected. */
   private void addGatewaySample(NodeId sender, int gatewayId, long receivedCount, long lostCount) {
     if (sender.role() == Role.REPLY) {
       outbound.scores[sender.index()].addCounts(

@@ -5,7 +5,7 @@ import java.util.Arrays;
 
 /**
  * The evidence that one node loses datagrams in one direction: a CUSUM of the losses above a
- * tolerated rate, kept separately for the peers in each of the three replica indexes.
+ * tolerated rate, kept separately for the peers with each of the three replica indexes.
  */
 final class LossScore {
   /** The loss rate at which a sum neither grows nor decays. */
@@ -89,7 +89,8 @@ final class LossScore {
     datagramsSinceReset += Math.min((double) receivedCount, MAX_SAMPLE_DATAGRAMS);
     hasNewLoss |= lostCount > 0;
     datagramsSinceLoss = lostCount > 0 ? 0 : datagramsSinceLoss + receivedCount;
-    // Datagrams within a replica index may never leave the machine, so their arrival proves
+    // Datagrams between nodes with equal replica indexes may never leave the machine, so their
+    // arrival proves
     // nothing.
     run.addSample(peerReplicaIndex == ownReplicaIndex ? 0 : receivedCount, lostCount);
     if (run.isComplete()) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param schedule null if days end at midnight UTC, and no order expires then
  */
 record BoundaryPlanner(@Nullable EndOfDaySchedule schedule) {
-  /** So that the instants of the past week have a day, also in a new log or after a downtime. */
+  /** The past days that get a boundary, so that every instant of the last week maps to a day. */
   private static final int EARLIER_DAY_COUNT = 8;
 
   /** Returns the next range that {@code table} needs to contain the instant, or null if it does. */
@@ -49,7 +49,10 @@ record BoundaryPlanner(@Nullable EndOfDaySchedule schedule) {
     return new Range(day, day, (int) (endSeconds - (long) day * SECONDS_PER_DAY), schedule != null);
   }
 
-  /** A day has the local date of its last instant, so one that ends at 00:00 precedes that date. */
+  /**
+   * A day is named by the local date of its last instant, so a 00:00 boundary ends it on the next
+   * date.
+   */
   private long computeEndSeconds(int day) {
     if (schedule == null) {
       return (day + 1L) * SECONDS_PER_DAY;

@@ -27,7 +27,10 @@ public final class CheckpointPolicy implements Policy {
   /** The first snapshots load classes and so pause the stream. This puts them in the warm-up. */
   private static final long MAX_FIRST_INTERVAL_RECORDS = 50_000;
 
-  /** Applies after that many records, so that frequent view changes do not prevent checkpoints. */
+  /**
+   * After this time and {@link #MAX_FIRST_INTERVAL_RECORDS} records, a new leader issues its first
+   * checkpoint, so that frequent view changes cannot prevent all checkpoints.
+   */
   private static final long NEW_LEADER_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
   /**
@@ -156,7 +159,8 @@ public final class CheckpointPolicy implements Policy {
     if (order == null || risk == null || reply == null) {
       return null;
     }
-    // Two replicas also agree if both consumed the same wrong copy.
+    // Equal output digests can follow from the same wrong input, so each stage's input digest must
+    // equal the previous stage's output digest.
     boolean chained =
         risk.inputDigest() == order.outputDigest() && reply.inputDigest() == risk.outputDigest();
     return chained

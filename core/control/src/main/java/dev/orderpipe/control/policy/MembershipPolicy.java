@@ -36,7 +36,8 @@ public final class MembershipPolicy implements Policy {
     MembershipChanged change = null;
     for (NodeId node : NodeId.ALL) {
       if (health.getFault(node) != NONE || !isLive(node, health)) {
-        // An idle cluster takes seconds to establish that a loss has ended.
+        // Probation starts at the last lost packet, because an idle cluster clears that fault
+        // seconds later.
         boolean hasOnlyLoss = isLoss(health.getFault(node)) && isLive(node, health);
         long lastFaultNs = nowNs - (hasOnlyLoss ? health.getLossFreeNs(node) : 0);
         probationStartNs[node.index()] = Math.max(probationStartNs[node.index()], lastFaultNs);
@@ -85,7 +86,10 @@ public final class MembershipPolicy implements Policy {
     return fault == NONE && nowNs - probationStartNs[node.index()] >= probationNs ? NONE : cause;
   }
 
-  /** A lossy node is ejected even beside one ejected peer, if that runs and the other is active. */
+  /**
+   * Returns whether the group needs {@code node}: a peer has failed or is ejected. If {@code cause}
+   * is packet loss, one ejected peer does not count while the other peer is active.
+   */
   private static boolean mustBeAdmitted(
       NodeId node, EjectionCause cause, Membership membership, ClusterHealth health) {
     boolean hasEjectedPeer =

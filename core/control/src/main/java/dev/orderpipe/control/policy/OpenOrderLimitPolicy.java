@@ -21,7 +21,7 @@ public final class OpenOrderLimitPolicy implements Policy {
   /** For uneven hashing, and for the accounts that a resize adds before the next record. */
   private static final long SPARE_ACCOUNT_ROWS = 100_000;
 
-  /** The accounts leave the open orders at least one of so many parts of the memory. */
+  /** The open orders get at least 1 / {@code MEMORY_PART_COUNT} of the tables' memory. */
   private static final int MEMORY_PART_COUNT = 8;
 
   @Override

@@ -104,7 +104,7 @@ public final class TradingDayPolicy implements Policy {
       return new EndOfDay(calendar.getLastEndOfDay().number() + 1, days.currentDay());
     }
     hasExpiredOrders = false;
-    // The day that is left stays retained, because the clocks may be wrong and return to it.
+    // The previous currentDay stays retained, because wrong clocks may return to it.
     return new TradingDayChanged(currentDay, latestDay, Math.min(currentDay, days.currentDay()));
   }
 

@@ -6,8 +6,8 @@ import java.util.ArrayDeque;
 import java.util.function.IntConsumer;
 
 /**
- * Fills batches round-robin from the queues with released requests. Each quantum has the same
- * number of bytes, and continues across the end of a batch, so backlogged sessions get equal
+ * Fills batches round-robin from the queues with released requests. Each queue's quantum has the
+ * same number of bytes, and continues across the end of a batch, so backlogged sessions get equal
  * shares.
  */
 final class FairBatcher {

@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * journal/request-identity-by-date.md.
  */
 final class KeptDates {
-  /** Reached only after several clock errors, each of which leaves future dates kept. */
+  /**
+   * The maximum number of kept dates. Only repeated clock errors, which open future dates, reach
+   * it.
+   */
   static final int MAX_COUNT = 8;
 
   /** A date is kept until so many later ones, up to {@code currentDay}, have had requests. */
@@ -95,7 +98,7 @@ final class KeptDates {
     } else if (day > latestDay) {
       return Reason.DAY_NOT_STARTED;
     }
-    // A past date evicts nothing, so it gets at most one table beyond the usual ones.
+    // Opening a day before currentDay evicts no table, so it may add only one beyond LATEST_COUNT.
     return day >= currentDay || (dates.size() <= LATEST_COUNT && !isObsolete(day))
         ? Reason.OK
         : Reason.DAY_EXPIRED;

@@ -16,7 +16,10 @@ final class ReadBudgets {
 
   private static final int CACHED_READ_COST_NS = 40_000;
 
-  /** A held session also shares the disk with the log and with other sessions' reads. */
+  /**
+   * Exceeds one read's cost, because a throttled session shares the disk with the log and other
+   * sessions.
+   */
   private static final int BLOCKING_READ_INTERVAL_NS = 4 * BLOCKING_READ_COST_NS;
 
   /** Permits one blocking read in 200 requests: old retries, and false positives of locators. */

@@ -35,7 +35,7 @@ final class Accounts extends RowCursor {
   /** The latest event of the {@link OrderExpiry} that the sums reflect. */
   private static final int UPDATE_SEQUENCE = 5;
 
-  /** The account's earlier orders are closed. */
+  /** The account's orders with a lower sequence number are closed. */
   private static final int CLOSE_SEQUENCE = 6;
 
   /** From the lowest bit: flags, the group's row plus 1, and the first position's row plus 1. */
@@ -51,7 +51,7 @@ final class Accounts extends RowCursor {
   private static final long IS_OPENED = 1 << 2;
   private static final long IS_CASH = 1 << 3;
 
-  /** It has had a short position, so a buy must search for one. */
+  /** Set once the account has had a short position, so that a buy searches for one. */
   private static final long HAS_SHORTED = 1 << 4;
 
   /** Without it, {@link #RECALL_SEQUENCE} is 0, and its cache line is not read. */
@@ -175,7 +175,7 @@ final class Accounts extends RowCursor {
     cacheRow(account, getRow());
   }
 
-  /** No order or position refers to the row. */
+  /** Requires that no order or position refers to the row. */
   void removeSelectedRow() {
     cacheRow(getAccount(), ABSENT);
     table.removeRow(getRow());

@@ -19,7 +19,7 @@ import dev.orderpipe.stages.table.LongTable;
  * hash of a key is equal in all tables.
  */
 final class BrokeragePrefetcher {
-  /** So few rows stay in the processor cache. */
+  /** A table of up to this many controls stays in the processor cache, and needs no prefetch. */
   private static final int MAX_CACHED_CONTROLS = 1024;
 
   private final RiskState state;
@@ -67,7 +67,9 @@ final class BrokeragePrefetcher {
     }
   }
 
-  /** The groups are loaded, and the requests have their candidates of accounts. */
+  /**
+   * Requires that the index groups are loaded, and that each request has its candidate account row.
+   */
   void addInstrumentsAndPositionGroups() {
     if (tables.instruments().size() > 0) {
       addInstruments();
@@ -80,7 +82,7 @@ final class BrokeragePrefetcher {
     }
   }
 
-  /** The accounts and the candidates of orders are loaded. */
+  /** Requires that the account rows and the candidate order rows are loaded. */
   void loadDependentRows(int namingCount) {
     boolean hasPositions = tables.positions().size() > 0;
     if (hasPositions) {

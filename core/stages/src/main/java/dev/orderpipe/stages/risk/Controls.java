@@ -234,7 +234,7 @@ final class Controls {
   }
 
   private Reason checkTarget(KillScope scope, long target, boolean needsRow) {
-    // An account that can trade always gets its row, so that it can be stopped.
+    // These targets always get a row, so that a full table cannot prevent their kill switch.
     if (scope == KillScope.FIRM
         || scope == KillScope.GATEWAY
         || (scope == KillScope.ACCOUNT && accounts.hasRow(target))) {

@@ -6,7 +6,7 @@ import dev.orderpipe.protocol.Quantities;
 
 /** Exact arithmetic on the forms of {@link Quantities} and {@link Prices}, without allocation. */
 final class Decimals {
-  /** Is the form of no number: the result does not fit. */
+  /** The result of an operation that overflows. No valid price or quantity has this encoding. */
   static final long INVALID = Long.MIN_VALUE;
 
   static final long MILLIONTHS_PER_SHARE = 1_000_000;

@@ -23,7 +23,7 @@ final class FillTotals extends RowCursor {
   private static final int QUANTITY = 2;
   private static final int VALUE = 3;
 
-  /** Where the row was created. */
+  /** The sequence number at which the row was created. */
   private static final int SEQUENCE = 4;
 
   /**

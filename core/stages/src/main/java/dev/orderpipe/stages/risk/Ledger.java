@@ -22,7 +22,7 @@ final class Ledger {
     position = state.createPositionCursor();
   }
 
-  /** Is the only request whose account need not exist. */
+  /** Decides the only request type whose account need not exist. */
   Reason decideOpenAccount(PlannedRequest request, boolean exists) {
     long account = request.getAccount();
     if (!exists && !(AccountIds.isNamed(account) && settings.isInPartition(account))) {

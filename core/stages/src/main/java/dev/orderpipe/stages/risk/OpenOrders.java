@@ -189,7 +189,7 @@ final class OpenOrders extends OrderRows {
     }
   }
 
-  /** The order has no pending replace yet. */
+  /** Requires that the order has no pending replace. */
   void addPendingReplace(PlannedRequest replace, long openQuantity, long unitValue) {
     addOrderToSums(-1);
     replaces.addReplace(replace, this, openQuantity, unitValue);

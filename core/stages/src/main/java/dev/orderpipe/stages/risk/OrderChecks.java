@@ -48,7 +48,10 @@ final class OrderChecks {
     this.sessionId = sessionId;
   }
 
-  /** Makes the checks through 14. The request's price is 0 for a market order. */
+  /**
+   * Makes the checks of docs/reference/trading.md through number 14. The request's price is 0 for a
+   * market order.
+   */
   Reason checkControls(PlannedRequest request, int sideCode, boolean isCovering) {
     if (!accounts.isActive() && !isAllowedByStatus(sideCode, isCovering)) {
       return accounts.getStatus() == AccountStatus.CLOSED
@@ -198,7 +201,7 @@ final class OrderChecks {
         : isLargePriceWithinCollar(limit, reference, collar);
   }
 
-  /** Is also for fractional prices. */
+  /** Handles prices whose products overflow, and fractional prices. */
   private static boolean isLargePriceWithinCollar(long limit, long reference, long collar) {
     if ((limit | reference) < 0) {
       // A price whose millionths do not fit is far from any fractional one.

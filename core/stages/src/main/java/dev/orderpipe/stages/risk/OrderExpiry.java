@@ -22,10 +22,10 @@ final class OrderExpiry {
   // Copies of the settings, which every request reads.
   private long currentDay;
 
-  /** Where the current date began. */
+  /** The sequence number at which the current date began. */
   private long daySequence;
 
-  /** No threshold exceeds that of the day orders. */
+  /** The threshold of the day orders, which is the highest of all lifetimes. */
   private long highestCloseSequence;
 
   private long highestRecallSequence;

@@ -54,20 +54,23 @@ class OrderRows extends RowCursor {
   static final int IS_IOC = 1 << 23;
   static final int IS_CASH = 1 << 24;
 
-  /** It is a cash account's sell or covering buy. */
+  /** Set for a cash account's sell or covering buy. */
   static final int CLAIMS_POSITION = 1 << 25;
 
   static final int IS_CANCEL_PENDING = 1 << 26;
   static final int IS_REPLACE_PENDING = 1 << 27;
 
-  /** By its client's kill switch. Other recalls are thresholds of sequence numbers. */
+  /**
+   * Set if its client's kill switch has recalled the order. Other recalls compare sequence numbers.
+   */
   static final int IS_RECALLED = 1 << 28;
 
-  /** It has had a replace, a pending cancel or a bust. Unlike their other effects, this stays. */
+  /** Set permanently by the order's first replace, pending cancel or bust. */
   static final int WAS_CHANGED = 1 << 29;
 
   /**
-   * Without these, only the account's total includes the order: it is a day order of one version.
+   * If these bits are 0, the order is a day order without a claim or pending replace, and changes
+   * only its account's total.
    */
   static final int AFFECTS_OTHER_SUMS =
       (FIELD_MASK << LIFETIME_SHIFT) | CLAIMS_POSITION | IS_REPLACE_PENDING;

@@ -13,7 +13,8 @@ final class OrderSweeper {
   static final int STEP_INTERVAL = 64;
 
   /**
-   * It sweeps while more than one row in so many is stale. At the limit, a step has more groups.
+   * A sweep runs while over 1 / {@code SWEEP_RATIO} of the rows are stale. In a full table, a step
+   * visits more groups.
    */
   private static final int SWEEP_RATIO = 16;
 
@@ -23,10 +24,16 @@ final class OrderSweeper {
   /** It always sweeps at this interval, so that the code is compiled before a mass cancel. */
   private static final int IDLE_INTERVAL = 64 * STEP_INTERVAL;
 
-  /** An end of day sweeps a table of up to so many rows at once: it may have no later requests. */
+  /**
+   * An end of day sweeps a table of up to this many rows at once, because no request may follow to
+   * drive the sweep.
+   */
   private static final int MAX_SMALL_TABLE_ROWS = 8192;
 
-  /** The stale rows at the start of a sweep, and the orders that one pass adds. */
+  /**
+   * One factor covers the stale rows at the start of a sweep, and one the orders added during its
+   * pass.
+   */
   static final double MAX_ROWS_PER_OPEN_ORDER = Math.pow(SWEEP_RATIO / (SWEEP_RATIO - 1.0), 2);
 
   private final LongTable table;

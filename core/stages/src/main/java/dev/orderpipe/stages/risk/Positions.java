@@ -208,7 +208,8 @@ final class Positions extends RowCursor {
   }
 
   private void updateClaimIfNeeded() {
-    // Either condition alone would be mispredicted.
+    // Tests UPDATE_SEQUENCE < latestEventSequence && claim > 0 with one branch, because two would
+    // be mispredicted.
     if (((getValue(UPDATE_SEQUENCE) - accounts.getLatestEventSequence()) & -getClaim()) < 0) {
       updateClaim();
     }

@@ -19,7 +19,9 @@ final class RiskSettings {
   static final int POSITIONS_PER_ACCOUNT = 2;
   static final int ACCOUNTS_PER_GROUP = 16;
 
-  /** Further controls take the memory of positions. */
+  /**
+   * The controls get one row per this many accounts. Further ones reduce the limit of positions.
+   */
   static final int ACCOUNTS_PER_CONTROL = 8;
 
   private static final int MIN_FILL_TOTALS = 1024;
@@ -170,7 +172,9 @@ final class RiskSettings {
     return getMaxReplaces();
   }
 
-  /** A vacant row keeps its memory, so the controls count with theirs. */
+  /**
+   * The controls' allocated rows beyond their own share reduce this limit, including vacant rows.
+   */
   long getMaxPositions() {
     return countSharedRows() - Math.max(0, controls.getRowCount() - countOwnControlRows());
   }

@@ -37,7 +37,7 @@ public final class RiskStateMachine implements StateMachine {
   /** The rows that the memory limit does not count, and partly used huge pages. */
   public static final long MAX_SPARE_BYTES = 32 << 20;
 
-  /** So many records cannot use up the spare slabs. */
+  /** The records between two checks of the spare slabs, which this many cannot exhaust. */
   private static final int SPARE_CHECK_INTERVAL = 2048;
 
   private final TableSet tableSet;

@@ -17,7 +17,7 @@ final class SplitSweeper {
 
   private static final int BURST_COST = 8 * STEP_COST;
 
-  /** The split itself does this much, so a small partition needs no later request. */
+  /** The work at the split's own record, which completes the sweep of a small partition. */
   private static final int FIRST_STEP_COST = 32 * STEP_COST;
 
   /**

@@ -136,7 +136,7 @@ final class Trade {
         : Reason.TOO_MANY_POSITIONS;
   }
 
-  /** The account has a row. */
+  /** Requires that the account has a row. */
   void applyPlan() {
     if (!accounts.isCash()) {
       accounts.addToFilledExposure(filledExposureDifference);

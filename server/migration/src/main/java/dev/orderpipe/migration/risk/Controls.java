@@ -125,7 +125,7 @@ final class Controls {
         key, engaged, table.getValue(row, MAX_QUANTITY), table.getValue(row, MAX_VALUE));
   }
 
-  /** An account that can trade always gets its row, so that it can be stopped. */
+  /** These targets always get a row, so that a full table cannot prevent their kill switch. */
   private LegacyReason setControl(long key, boolean engaged, long maxQuantity, long maxValue) {
     boolean isSet = engaged || maxQuantity != 0 || maxValue != 0;
     if (isSet

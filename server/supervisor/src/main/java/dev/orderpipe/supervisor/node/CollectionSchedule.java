@@ -55,9 +55,8 @@ final class CollectionSchedule {
 
   /**
    * Checks the heap at least once per time slice. The heaps of a group grow together, so its
-   * replica indexes check at different times, which separates their collections early. {@code
-   * ringBytes} does not count as growth, because the memory budget covers it and none of it is
-   * garbage.
+   * replicas check at different times, which separates their early collections. {@code ringBytes}
+   * does not count as growth, because the memory budget covers it and none of it is garbage.
    */
   static void start(
       NodeId node, TuningProfile profile, long memoryBytesPerNode, LongSupplier ringBytes) {

@@ -38,7 +38,7 @@ public final class SplitConnection implements AutoCloseable {
   public SplitLayout updateLayout(ClusterConfig config) throws IOException {
     SplitLayout stored = files.readLayout(config);
     SplitPlan plan = stored.pending();
-    // The data of a child may be deleted only on its parent's word.
+    // A child's data is deleted only if its parent reports the attempt as CANCELLED.
     AttemptState state = plan.exists() ? client.queryState(config, plan) : AttemptState.CANCELLED;
     if (state == AttemptState.PENDING || state == AttemptState.UNKNOWN) {
       return stored;

@@ -28,6 +28,7 @@ Each entry has a bug's cause, its fix and its test. The manual lists those that 
 - [A fill released nothing, because an earlier fill had had its order's ID](bug-fill-id-hides-order.md)
 - [A full audit record discarded rows of the two days](bug-audit-size-limit.md)
 - [A full disk blocked moves and fences](bug-full-disk-slot-table.md)
+- [A parent that had lost its split owned the child's accounts again](bug-lost-split.md)
 - [A full temporary directory stopped all replicas of a stage](bug-late-zstd-load.md)
 - [A gateway behind NAT, or with a new address, got no replies](bug-reply-address.md)
 - [A gateway command that was started twice left no gateway](bug-gateway-started-twice.md)

@@ -49,6 +49,22 @@ class FixPendingTest {
     assertThat(pipeline.rejections).isEmpty();
   }
 
+  /** A session's thread learns late that the partition has returned. */
+  @Test
+  void aNewRequestDoesNotOvertakeThePendingOnesAtTheEndOfTheOutage() {
+    pipeline.refusal = null;
+    pipeline.unavailablePartition = 0;
+    connection.sendMessage('F', 3, "1=1|11=C|41=A|55=IBM|54=1|60=" + NOW);
+    assertThat(pipeline.calls).isEmpty();
+    connection.expectMessage("150=6", "58=refused: unavailable");
+
+    pipeline.unavailablePartition = -1;
+    fixture.advanceTime(Duration.ofMillis(100));
+    assertThat(fixture.acceptRequests()).isEqualTo(2);
+    connection.expectMessage("150=0", "11=A");
+    connection.expectMessage("150=4", "11=C");
+  }
+
   @Test
   void aPendingRequestSurvivesAKillAndAReset() {
     fixture.restartGateway();

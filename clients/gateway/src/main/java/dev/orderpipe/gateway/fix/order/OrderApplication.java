@@ -155,17 +155,17 @@ public final class OrderApplication implements Application, Agent {
     // The disconnection has cancelled the orders that arrived in time, so a late one must not open.
     exchange.isExpired = pending.precedesLogon() && reports.subscription.cancelsOnDisconnect();
     int partition = pipeline.getPartition(exchange.request.account);
-    if (reports.exchanges.awaitedPartitions.get(partition) && pipeline.isAvailable(partition)) {
+    boolean isAvailable = pipeline.isAvailable(partition);
+    if (isAvailable && reports.exchanges.awaitedPartitions.get(partition)) {
       // The pending requests keep their order. Reading them overwrites the content.
       retryRequests(reports);
       readRequest(type, message, exchange);
     }
     reports.exchanges.addExchange(exchange);
     if (pending.tryAdmit(partition)) {
-      exchange.start(content, pipeline.getCalendar(partition));
+      exchange.start(content, isAvailable);
     } else {
-      exchange.finishUndecided(
-          pipeline.isAvailable(partition) ? Reason.OVERLOADED : Reason.UNAVAILABLE);
+      exchange.finishUndecided(isAvailable ? Reason.OVERLOADED : Reason.UNAVAILABLE);
     }
   }
 
@@ -386,7 +386,9 @@ public final class OrderApplication implements Application, Agent {
         exchange.release();
       } else if (exchange.isWaiting && exchange.isPollingVenue) {
         pollVenue(exchange);
-      } else if (exchange.isWaiting && pipeline.isAvailable(partition)) {
+      } else if (exchange.isWaiting
+          && !awaitedPartitions.get(partition)
+          && pipeline.isAvailable(partition)) {
         retryRequest(exchange);
       } else if (exchange.isWaiting) {
         awaitedPartitions.set(partition);
@@ -409,7 +411,7 @@ public final class OrderApplication implements Application, Agent {
         context.clock.getEpochMicros() - exchange.pendingSinceMicros
             > MAX_PENDING_AGE.toNanos() / 1000;
     readRequest(Objects.requireNonNull(RequestType.findType(message.getType())), message, exchange);
-    exchange.start(content, pipeline.getCalendar(pipeline.getPartition(exchange.request.account)));
+    exchange.start(content, /* isAvailable= */ true);
   }
 
   private void releaseExchange(RequestLifecycle exchange) {

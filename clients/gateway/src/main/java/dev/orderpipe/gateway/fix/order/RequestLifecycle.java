@@ -198,8 +198,12 @@ final class RequestLifecycle {
     return Objects.requireNonNull(output);
   }
 
-  /** {@code content} is set if the request {@link FixRequest#hasContent}. */
-  void start(Request content, @Nullable TradingCalendar calendar) {
+  /**
+   * {@code content} is set if the request {@link FixRequest#hasContent}. {@code isAvailable} is the
+   * caller's view of its partition.
+   */
+  void start(Request content, boolean isAvailable) {
+    TradingCalendar calendar = pipeline.getCalendar(pipeline.getPartition(request.account));
     request.tradingDay =
         calendar == null ? 0 : calendar.findDayOfSecond(request.getTransactSeconds());
     answer.orderDay = request.tradingDay;
@@ -216,6 +220,10 @@ final class RequestLifecycle {
 
     } else if (request.isResendWithoutAccount()) {
       queryDecision(this::onLookupWithoutAccount);
+    } else if (!isAvailable) {
+      // The partition may return before the polling thread has this request, which would then
+      // overtake the pending ones.
+      finishUndecided(Reason.UNAVAILABLE);
     } else {
       submitContent(content);
     }

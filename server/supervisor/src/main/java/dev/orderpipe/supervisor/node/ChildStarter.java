@@ -66,7 +66,7 @@ public final class ChildStarter {
    * four processes copies it for all. The caller holds the node's PID file, but not its data
    * directory.
    */
-  static void seedReplicaIndex(Cluster cluster, NodeConfig node) throws IOException {
+  static void seedNode(Cluster cluster, NodeConfig node) throws IOException {
     String lockName = "seed-%d-%d.lock".formatted(node.partition(), node.id().replicaIndex());
     try (Closeable _ = new SplitFiles(cluster.directory()).lockFile(lockName)) {
       new ChildStarter(cluster, node).runSeeder();

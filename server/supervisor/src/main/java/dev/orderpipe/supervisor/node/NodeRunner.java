@@ -124,7 +124,7 @@ public final class NodeRunner {
             ? ChildWarmUp.startWarmUp(
                 node.id().role(), cluster.config(), profile, getWarmUpDirectory())
             : CompletableFuture.completedFuture(null);
-    ChildStarter.seedReplicaIndex(cluster, node);
+    ChildStarter.seedNode(cluster, node);
     warmUp.join();
   }
 

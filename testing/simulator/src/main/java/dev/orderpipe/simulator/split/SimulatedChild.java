@@ -82,8 +82,7 @@ final class SimulatedChild {
   private void scheduleSeed(int replicaIndex, @Nullable Seeding running) {
     simulation.schedule(
         Duration.ofMillis(random.nextInt(1, MAX_SEED_DELAY_MS)),
-        () ->
-            seedReplicaIndex(replicaIndex, running == null ? startSeeding(replicaIndex) : running));
+        () -> seedNode(replicaIndex, running == null ? startSeeding(replicaIndex) : running));
   }
 
   private Seeding startSeeding(int replicaIndex) {
@@ -102,7 +101,7 @@ final class SimulatedChild {
         .toList();
   }
 
-  private void seedReplicaIndex(int replicaIndex, Seeding seeding) {
+  private void seedNode(int replicaIndex, Seeding seeding) {
     List<SiteNode> nodes = listNodes(replicaIndex);
     if (nodes.getFirst().isRetired()) {
       seeding.process().crash();

@@ -3,7 +3,7 @@
 from emulation.processes import run_command
 
 GATEWAYS = "G"
-NAMES = (GATEWAYS, "A", "B", "C", "D", "E")
+NAMES = (GATEWAYS, "A", "B", "C", "D", "E", "F")
 
 
 def get_address(name):

@@ -1,0 +1,1 @@
+"""The check of each feature under load and faults; see check_features.py."""

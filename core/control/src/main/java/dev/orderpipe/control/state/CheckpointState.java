@@ -61,7 +61,7 @@ public final class CheckpointState {
   void applyRewind(long baseIndex) {
     if (baseIndex != stable.index()) {
       // A swap keeps the other checkpoint usable, in case a node that holds it returns.
-      setStable(fallback, stable);
+      setStable(/* stable= */ fallback, /* fallback= */ stable);
     }
     Invariants.check(
         baseIndex == stable.index(),

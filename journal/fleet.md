@@ -85,7 +85,7 @@ That was not confirmed. A tunnel hides its queue from the gateway, which on a re
 
 ## Failures
 
-One run of 135 s at 400,000/s, with no refusal. Without a fault, a second's p99 was 62 to 85 ms before the first one, and the longest delay 253 ms. Later quiet seconds reached 745.
+One run of 135 s at 400,000/s, with no refusal. Without a fault, a second's p99 was 66 to 85 ms before the first one, and the longest delay 253 ms. Later quiet seconds reached 745.
 
 | Fault | Worst second's p99 | Longest delay | Result |
 |---|--:|--:|---|

@@ -91,6 +91,10 @@ class ManualCommandsTest {
       assertThat(shell.runCommand("./orderpipe account DIR 17")).contains("balance=5000.0000");
       shell.runCommand("./orderpipe down DIR");
       runSections(shell, "docs/operating/backup.md", "Restore a cluster");
+      shell.runCommands(
+          ManualPage.read("docs/operating/replacement.md")
+              .replaceText("DIR", "NEW_DIR")
+              .replaceText("d.example", "127.0.0.2"));
 
       assertThat(shell.runCommand("./orderpipe account NEW_DIR 17")).contains("balance=5000.0000");
     }

@@ -42,6 +42,10 @@ record ManualPage(String text) {
     return new ManualPage(section.group(1));
   }
 
+  ManualPage replaceText(String placeholder, String value) {
+    return new ManualPage(text.replace(placeholder, value));
+  }
+
   List<Command> listCommands() {
     List<Command> commands = new ArrayList<>();
     for (Matcher block = CODE_BLOCK.matcher(text); block.find(); ) {

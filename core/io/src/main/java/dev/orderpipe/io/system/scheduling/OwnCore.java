@@ -24,9 +24,14 @@ public final class OwnCore implements AutoCloseable {
   /** Below the workers, but high enough to release the JVM's locks soon. */
   private static final int COMPILER_NICE_VALUE = 5;
 
-  // The share of time for which a thread may wait for a core before it is promoted.
-  private static final double MAX_ISOLATED_WAIT_SHARE = 0.35;
-  private static final double MAX_IDLE_CLASS_WAIT_SHARE = 0.8;
+  /** The share of time for which a paired polling thread may wait before it is promoted. */
+  private static final double MAX_PAIRED_WAIT_SHARE = 0.35;
+
+  /**
+   * The same for a worker. Busy compilers alone make it wait for over half of the time, and a
+   * promoted worker delays a polling thread for a time slice.
+   */
+  private static final double MAX_WORKER_WAIT_SHARE = 0.8;
 
   /** Per second. A pair decides 750,000 to 1,200,000 requests, depending on the processor. */
   private static final long MIN_PROMOTING_RATE = 700_000;
@@ -79,7 +84,7 @@ public final class OwnCore implements AutoCloseable {
     if (!cores.pollingOverflow().isEmpty()) {
       // Only the rate promotes an exclusive thread, because promoted workers make it wait too.
       guard.watchThread(
-          pollingThreadId, cores.isExclusive() ? Double.MAX_VALUE : MAX_ISOLATED_WAIT_SHARE);
+          pollingThreadId, cores.isExclusive() ? Double.MAX_VALUE : MAX_PAIRED_WAIT_SHARE);
     }
     if (!cores.isExclusive()) {
       // The new thread inherits the pinning.
@@ -144,10 +149,10 @@ public final class OwnCore implements AutoCloseable {
       if (!isBackground) {
         ThreadScheduling.requestShortTimeSlice(threadId);
       }
-      guard.watchThread(threadId, MAX_ISOLATED_WAIT_SHARE);
+      guard.watchThread(threadId, MAX_WORKER_WAIT_SHARE);
     } else if (usesIdleClass && isBackground) {
       demoteThread(threadId);
-      guard.watchThread(threadId, MAX_IDLE_CLASS_WAIT_SHARE);
+      guard.watchThread(threadId, MAX_WORKER_WAIT_SHARE);
     }
   }
 

@@ -40,6 +40,9 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
   private static final Duration OWN_CORE_SPIN_DURATION = Duration.ofMillis(3);
   private static final Duration WARM_UP_LIMIT = Duration.ofSeconds(14);
 
+  /** Lets a slow server complete its warm-up, so that C2 has compiled the per-round code. */
+  private static final Duration SERVER_WARM_UP_LIMIT = Duration.ofSeconds(40);
+
   private static final int MAX_SMALL_MACHINE_CORES = 2;
 
   /** A smaller machine needs its other cores for the network stack, the compiler and workers. */
@@ -145,10 +148,15 @@ public record HostInspector(int coreCount, boolean hasCpuQuota, boolean allowsSh
 
             /* overlapsStages= */ name == ProfileName.DEDICATED || polling.hasOwnCore(),
             /* plansOnSecondThread= */ nodesPerCore <= 0.5),
-        nodesPerCore > MAX_UNSATURATED_THREADS_PER_CORE || sharesHost || coreCount == 1
-            ? Duration.ZERO
-            : WARM_UP_LIMIT,
+        sharesHost ? Duration.ZERO : selectWarmUpLimit(nodesPerCore, polling),
         selectJvmOptionFiles(name, isSmall, isSaturated ? nodesPerCore : 0));
+  }
+
+  private Duration selectWarmUpLimit(double nodesPerCore, PollingSettings polling) {
+    if (nodesPerCore > MAX_UNSATURATED_THREADS_PER_CORE || coreCount == 1) {
+      return Duration.ZERO;
+    }
+    return nodesPerCore <= 1 && polling.hasOwnCore() ? SERVER_WARM_UP_LIMIT : WARM_UP_LIMIT;
   }
 
   private PollingSettings selectNodePolling(

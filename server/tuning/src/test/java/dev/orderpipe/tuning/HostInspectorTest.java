@@ -41,6 +41,14 @@ class HostInspectorTest {
         .isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 4, 40", "3, 2, 14", "1, 32, 14"})
+  void onlyAServerWithACorePerNodeGetsTheLongWarmUp(
+      int hostCount, int coreCount, int expectedSeconds) {
+    assertThat(selectProfile(createConfig(hostCount), coreCount).warmUpLimit())
+        .hasSeconds(expectedSeconds);
+  }
+
   @Test
   void predictsTheHeapFromTheLastOption() {
     HostMemory defaults = HostInspector.predictNodeMemory("-Xms16m");

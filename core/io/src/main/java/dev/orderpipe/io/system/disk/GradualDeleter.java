@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -41,7 +40,16 @@ final class GradualDeleter implements AutoCloseable {
   /** Whatever remains of a file this long after its deletion is freed in one step. */
   private static final long MAX_DELAY_NS = TimeUnit.SECONDS.toNanos(8);
 
-  private final ExecutorService executor =
+  /**
+   * The first discard in a file can stall the device for 3 ms, and a checkpoint deletes several
+   * files on each replica. Such stalls delay few requests unless they follow each other.
+   */
+  private static final long MAX_START_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+
+  /** On a disk with less free space, a file has no start delay. */
+  private static final long MIN_FREE_BYTES = 1L << 30;
+
+  private final ThreadPoolExecutor executor =
       new ThreadPoolExecutor(
           0,
           1,
@@ -77,6 +85,11 @@ final class GradualDeleter implements AutoCloseable {
     return Math.max(1, Math.ceilDiv(pendingBytes, stepCount * MIN_STEP_BYTES)) * MIN_STEP_BYTES;
   }
 
+  /** Leaves at least half of {@code remainingNs} to the steps of {@code fileCount} files. */
+  static long selectMaxStartDelayNs(int fileCount, long remainingNs) {
+    return Math.clamp(remainingNs / (2L * fileCount), 1, MAX_START_DELAY_NS);
+  }
+
   /** Returns whether the file has no name, and no other open handle in any process. */
   private static boolean isLastReference(int descriptor) throws IOException {
     // Linux grants a write lease only to a file's sole handle. A conflicting open would signal the
@@ -103,7 +116,7 @@ final class GradualDeleter implements AutoCloseable {
     long length = initialLength;
     try {
       DiskAffinity.excludeCurrentThread();
-      tryPause(deadlineNs);
+      delayStart(descriptor, deadlineNs);
       if (length > MIN_STEP_BYTES && isLastReference(descriptor)) {
         while (length > 0 && tryPause(deadlineNs)) {
           long stepBytes = selectStepBytes(pendingBytes.get(), deadlineNs - System.nanoTime());
@@ -119,6 +132,18 @@ final class GradualDeleter implements AutoCloseable {
     } finally {
       pendingBytes.addAndGet(-length);
       Libc.closeDescriptor(descriptor);
+    }
+  }
+
+  private void delayStart(int descriptor, long deadlineNs) {
+    long startNs = System.nanoTime();
+    if (getPath(descriptor).toFile().getUsableSpace() >= MIN_FREE_BYTES) {
+      long maxDelayNs = selectMaxStartDelayNs(executor.getQueue().size() + 1, deadlineNs - startNs);
+      startNs += ThreadLocalRandom.current().nextLong(maxDelayNs);
+    }
+    boolean isWaiting = true;
+    while (isWaiting) {
+      isWaiting = tryPause(deadlineNs) && System.nanoTime() - startNs < 0;
     }
   }
 

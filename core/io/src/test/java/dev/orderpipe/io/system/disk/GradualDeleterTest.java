@@ -50,6 +50,13 @@ class GradualDeleterTest {
   }
 
   @Test
+  void startDelaysLeaveHalfOfTheTimeToTheSteps() {
+    assertThat(GradualDeleter.selectMaxStartDelayNs(1, 8_000_000_000L)).isEqualTo(1_000_000_000);
+    assertThat(GradualDeleter.selectMaxStartDelayNs(100, 8_000_000_000L)).isEqualTo(40_000_000);
+    assertThat(GradualDeleter.selectMaxStartDelayNs(1, -5)).isEqualTo(1);
+  }
+
+  @Test
   void truncatesAndClosesUnusedFile() throws Exception {
     int observer = Libc.openDescriptor(file, O_PATH);
     try {

@@ -45,8 +45,11 @@ class HostInspectorTest {
   @CsvSource({"3, 4, 40", "3, 2, 14", "1, 32, 14"})
   void onlyAServerWithACorePerNodeGetsTheLongWarmUp(
       int hostCount, int coreCount, int expectedSeconds) {
-    assertThat(selectProfile(createConfig(hostCount), coreCount).warmUpLimit())
-        .hasSeconds(expectedSeconds);
+    List<String> servers = List.of("192.0.2.1", "192.0.2.2", "192.0.2.3").subList(0, hostCount);
+    ClusterConfig config =
+        ClusterConfig.createDefault(1, 1, 1, Placement.placeNodes(servers, 9100, 1));
+
+    assertThat(selectProfile(config, coreCount).warmUpLimit()).hasSeconds(expectedSeconds);
   }
 
   @Test

@@ -2,7 +2,7 @@ package dev.orderpipe.client;
 
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.protocol.Buffer;
-import dev.orderpipe.protocol.replicaIndex.SlotDatagram;
+import dev.orderpipe.protocol.slot.SlotDatagram;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import java.net.InetSocketAddress;
 import java.util.function.IntConsumer;

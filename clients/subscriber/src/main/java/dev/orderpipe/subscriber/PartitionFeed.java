@@ -13,7 +13,7 @@ import dev.orderpipe.protocol.partition.SplitCommit;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.KillScope;
 import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.replicaIndex.SplitMessage.SplitUpdate;
+import dev.orderpipe.protocol.slot.SplitMessage.SplitUpdate;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;

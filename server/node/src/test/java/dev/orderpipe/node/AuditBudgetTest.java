@@ -6,7 +6,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.Placement;
-import dev.orderpipe.protocol.replicaIndex.SlotTable;
+import dev.orderpipe.protocol.slot.SlotTable;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;

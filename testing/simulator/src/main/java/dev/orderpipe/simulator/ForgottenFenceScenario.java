@@ -2,7 +2,7 @@ package dev.orderpipe.simulator;
 
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.node.replicaIndex.ReplaceClient;
-import dev.orderpipe.protocol.replicaIndex.SlotDatagram;
+import dev.orderpipe.protocol.slot.SlotDatagram;
 import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedNetwork;
 import dev.orderpipe.simulatedio.Simulation;

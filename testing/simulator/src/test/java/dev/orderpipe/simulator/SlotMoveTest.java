@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.client.GatewaySettings;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.replicaIndex.ReplaceResult;
+import dev.orderpipe.protocol.slot.ReplaceResult;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.cluster.ClusterSpec;
 import dev.orderpipe.simulator.cluster.ProgressChecker;

@@ -2,8 +2,8 @@ package dev.orderpipe.protocol.config;
 
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Ranges;
-import dev.orderpipe.protocol.replicaIndex.Assignment;
-import dev.orderpipe.protocol.replicaIndex.SlotTable;
+import dev.orderpipe.protocol.slot.Assignment;
+import dev.orderpipe.protocol.slot.SlotTable;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;

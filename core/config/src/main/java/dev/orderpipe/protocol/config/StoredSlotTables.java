@@ -1,6 +1,6 @@
 package dev.orderpipe.protocol.config;
 
-import dev.orderpipe.protocol.replicaIndex.SlotTableFile;
+import dev.orderpipe.protocol.slot.SlotTableFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

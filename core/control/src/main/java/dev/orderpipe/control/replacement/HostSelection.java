@@ -1,8 +1,8 @@
 package dev.orderpipe.control.replacement;
 
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.replicaIndex.SlotMessage.HostRequest;
-import dev.orderpipe.protocol.replicaIndex.SlotMessage.HostResponse;
+import dev.orderpipe.protocol.slot.SlotMessage.HostRequest;
+import dev.orderpipe.protocol.slot.SlotMessage.HostResponse;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

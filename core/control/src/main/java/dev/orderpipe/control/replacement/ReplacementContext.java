@@ -2,8 +2,8 @@ package dev.orderpipe.control.replacement;
 
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.config.ReplacementConfig;
-import dev.orderpipe.protocol.replicaIndex.SlotDatagram;
-import dev.orderpipe.protocol.replicaIndex.SlotMessage;
+import dev.orderpipe.protocol.slot.SlotDatagram;
+import dev.orderpipe.protocol.slot.SlotMessage;
 import dev.orderpipe.protocol.transport.SlotChannel;
 import java.net.InetAddress;
 import java.util.random.RandomGenerator;

@@ -7,7 +7,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.FailureDomains;
 import dev.orderpipe.protocol.record.EjectionCause;
-import dev.orderpipe.protocol.replicaIndex.SlotTable;
+import dev.orderpipe.protocol.slot.SlotTable;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.function.Function;

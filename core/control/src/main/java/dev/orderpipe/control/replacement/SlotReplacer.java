@@ -4,9 +4,9 @@ import dev.orderpipe.control.health.ClusterMonitor;
 import dev.orderpipe.control.health.NodeCondition;
 import dev.orderpipe.control.policy.Policy;
 import dev.orderpipe.control.state.SequencerState;
-import dev.orderpipe.protocol.replicaIndex.Assignment;
-import dev.orderpipe.protocol.replicaIndex.SlotMessage;
-import dev.orderpipe.protocol.replicaIndex.SlotTable;
+import dev.orderpipe.protocol.slot.Assignment;
+import dev.orderpipe.protocol.slot.SlotMessage;
+import dev.orderpipe.protocol.slot.SlotTable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 

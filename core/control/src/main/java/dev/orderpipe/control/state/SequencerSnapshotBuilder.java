@@ -3,7 +3,7 @@ package dev.orderpipe.control.state;
 import dev.orderpipe.control.state.ControlRecord.OpenOrderLimit;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.record.EjectionCause;
-import dev.orderpipe.protocol.replicaIndex.SlotTable;
+import dev.orderpipe.protocol.slot.SlotTable;
 import org.jspecify.annotations.Nullable;
 
 /**

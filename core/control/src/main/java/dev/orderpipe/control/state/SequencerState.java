@@ -28,7 +28,7 @@ import dev.orderpipe.protocol.VersionRange;
 import dev.orderpipe.protocol.auth.KeyTable;
 import dev.orderpipe.protocol.partition.SplitCommit;
 import dev.orderpipe.protocol.record.BatchReader;
-import dev.orderpipe.protocol.replicaIndex.SlotTable;
+import dev.orderpipe.protocol.slot.SlotTable;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

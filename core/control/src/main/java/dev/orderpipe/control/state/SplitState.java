@@ -10,7 +10,7 @@ import dev.orderpipe.protocol.partition.PartitionMap;
 import dev.orderpipe.protocol.partition.Split;
 import dev.orderpipe.protocol.partition.SplitCommit;
 import dev.orderpipe.protocol.partition.SplitPlan;
-import dev.orderpipe.protocol.replicaIndex.SplitMessage.AttemptState;
+import dev.orderpipe.protocol.slot.SplitMessage.AttemptState;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.replicaIndex.SlotMessage.HostRequest;
-import dev.orderpipe.protocol.replicaIndex.SlotMessage.HostResponse;
+import dev.orderpipe.protocol.slot.SlotMessage.HostRequest;
+import dev.orderpipe.protocol.slot.SlotMessage.HostResponse;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;

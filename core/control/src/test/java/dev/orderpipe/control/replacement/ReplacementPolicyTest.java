@@ -9,7 +9,7 @@ import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Key;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.Placement;
-import dev.orderpipe.protocol.replicaIndex.SlotTable;
+import dev.orderpipe.protocol.slot.SlotTable;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.simulatedio.SimulatedProcess;
 import dev.orderpipe.simulatedio.Simulation;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.orderpipe.protocol.partition.HashRange;
 import dev.orderpipe.protocol.partition.Split;
-import dev.orderpipe.protocol.replicaIndex.SplitMessage.SplitUpdate;
 import dev.orderpipe.protocol.site.Site;
+import dev.orderpipe.protocol.slot.SplitMessage.SplitUpdate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 

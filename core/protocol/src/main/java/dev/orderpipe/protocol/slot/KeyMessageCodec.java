@@ -1,14 +1,14 @@
-package dev.orderpipe.protocol.replicaIndex;
+package dev.orderpipe.protocol.slot;
 
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.auth.KeyHandover;
 import dev.orderpipe.protocol.auth.KeyTable;
-import dev.orderpipe.protocol.replicaIndex.KeyMessage.HandoverGrant;
-import dev.orderpipe.protocol.replicaIndex.KeyMessage.HandoverRequest;
-import dev.orderpipe.protocol.replicaIndex.KeyMessage.Offer;
-import dev.orderpipe.protocol.replicaIndex.KeyMessage.Peers;
-import dev.orderpipe.protocol.replicaIndex.KeyMessage.Revoked;
-import dev.orderpipe.protocol.replicaIndex.KeyMessage.Status;
+import dev.orderpipe.protocol.slot.KeyMessage.HandoverGrant;
+import dev.orderpipe.protocol.slot.KeyMessage.HandoverRequest;
+import dev.orderpipe.protocol.slot.KeyMessage.Offer;
+import dev.orderpipe.protocol.slot.KeyMessage.Peers;
+import dev.orderpipe.protocol.slot.KeyMessage.Revoked;
+import dev.orderpipe.protocol.slot.KeyMessage.Status;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package dev.orderpipe.protocol.replicaIndex;
+package dev.orderpipe.protocol.slot;
 
 /** The leader's answer to a request to move a slot. */
 public enum ReplaceResult {

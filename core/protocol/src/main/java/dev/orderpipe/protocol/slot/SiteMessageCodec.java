@@ -1,14 +1,14 @@
-package dev.orderpipe.protocol.replicaIndex;
+package dev.orderpipe.protocol.slot;
 
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.replicaIndex.SiteMessage.Action;
-import dev.orderpipe.protocol.replicaIndex.SiteMessage.Command;
-import dev.orderpipe.protocol.replicaIndex.SiteMessage.MapRequest;
-import dev.orderpipe.protocol.replicaIndex.SiteMessage.MapUpdate;
-import dev.orderpipe.protocol.replicaIndex.SiteMessage.Status;
 import dev.orderpipe.protocol.site.Site;
 import dev.orderpipe.protocol.site.SiteMap;
+import dev.orderpipe.protocol.slot.SiteMessage.Action;
+import dev.orderpipe.protocol.slot.SiteMessage.Command;
+import dev.orderpipe.protocol.slot.SiteMessage.MapRequest;
+import dev.orderpipe.protocol.slot.SiteMessage.MapUpdate;
+import dev.orderpipe.protocol.slot.SiteMessage.Status;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;

@@ -1,13 +1,13 @@
-package dev.orderpipe.protocol.replicaIndex;
+package dev.orderpipe.protocol.slot;
 
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.replicaIndex.SlotMessage.HostRequest;
-import dev.orderpipe.protocol.replicaIndex.SlotMessage.HostResponse;
-import dev.orderpipe.protocol.replicaIndex.SlotMessage.ReplaceRequest;
-import dev.orderpipe.protocol.replicaIndex.SlotMessage.ReplaceResponse;
-import dev.orderpipe.protocol.replicaIndex.SlotMessage.TableRequest;
-import dev.orderpipe.protocol.replicaIndex.SlotMessage.TableUpdate;
+import dev.orderpipe.protocol.slot.SlotMessage.HostRequest;
+import dev.orderpipe.protocol.slot.SlotMessage.HostResponse;
+import dev.orderpipe.protocol.slot.SlotMessage.ReplaceRequest;
+import dev.orderpipe.protocol.slot.SlotMessage.ReplaceResponse;
+import dev.orderpipe.protocol.slot.SlotMessage.TableRequest;
+import dev.orderpipe.protocol.slot.SlotMessage.TableUpdate;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.BufferUnderflowException;

@@ -1,4 +1,4 @@
-package dev.orderpipe.protocol.replicaIndex;
+package dev.orderpipe.protocol.slot;
 
 import dev.orderpipe.protocol.NodeId;
 import java.net.InetAddress;

@@ -1,18 +1,18 @@
-package dev.orderpipe.protocol.replicaIndex;
+package dev.orderpipe.protocol.slot;
 
 import dev.orderpipe.protocol.Flags;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.partition.Split;
 import dev.orderpipe.protocol.partition.SplitPlan;
-import dev.orderpipe.protocol.replicaIndex.SplitMessage.AttemptState;
-import dev.orderpipe.protocol.replicaIndex.SplitMessage.ChildStatus;
-import dev.orderpipe.protocol.replicaIndex.SplitMessage.ParentStatus;
-import dev.orderpipe.protocol.replicaIndex.SplitMessage.SplitAction;
-import dev.orderpipe.protocol.replicaIndex.SplitMessage.SplitCommand;
-import dev.orderpipe.protocol.replicaIndex.SplitMessage.SplitRequest;
-import dev.orderpipe.protocol.replicaIndex.SplitMessage.SplitStatus;
-import dev.orderpipe.protocol.replicaIndex.SplitMessage.SplitUpdate;
 import dev.orderpipe.protocol.site.Site;
+import dev.orderpipe.protocol.slot.SplitMessage.AttemptState;
+import dev.orderpipe.protocol.slot.SplitMessage.ChildStatus;
+import dev.orderpipe.protocol.slot.SplitMessage.ParentStatus;
+import dev.orderpipe.protocol.slot.SplitMessage.SplitAction;
+import dev.orderpipe.protocol.slot.SplitMessage.SplitCommand;
+import dev.orderpipe.protocol.slot.SplitMessage.SplitRequest;
+import dev.orderpipe.protocol.slot.SplitMessage.SplitStatus;
+import dev.orderpipe.protocol.slot.SplitMessage.SplitUpdate;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;

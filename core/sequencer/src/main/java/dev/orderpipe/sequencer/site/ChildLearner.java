@@ -8,7 +8,7 @@ import dev.orderpipe.protocol.Sessions;
 import dev.orderpipe.protocol.record.BatchReader;
 import dev.orderpipe.protocol.record.RecordType;
 import dev.orderpipe.protocol.record.SplitCommittedEncoder;
-import dev.orderpipe.protocol.replicaIndex.SplitMessage.ParentStatus;
+import dev.orderpipe.protocol.slot.SplitMessage.ParentStatus;
 import dev.orderpipe.sequencer.stream.LogAppender;
 import dev.orderpipe.sequencer.stream.Stamper;
 import java.util.concurrent.TimeUnit;

@@ -1,6 +1,6 @@
 package dev.orderpipe.sequencer.site;
 
-import dev.orderpipe.protocol.replicaIndex.SplitMessage.ChildStatus;
+import dev.orderpipe.protocol.slot.SplitMessage.ChildStatus;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

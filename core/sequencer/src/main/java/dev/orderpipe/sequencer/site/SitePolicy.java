@@ -10,12 +10,12 @@ import dev.orderpipe.control.state.SiteRecord.SiteRegistered;
 import dev.orderpipe.control.state.SiteRecord.SiteSealed;
 import dev.orderpipe.control.state.SiteRecord.StandbyLagLimit;
 import dev.orderpipe.control.state.SiteRecord.StandbyRemoved;
-import dev.orderpipe.protocol.replicaIndex.SiteMessage.Command;
-import dev.orderpipe.protocol.replicaIndex.SiteMessage.Status;
-import dev.orderpipe.protocol.replicaIndex.SlotTable;
 import dev.orderpipe.protocol.site.Admission;
 import dev.orderpipe.protocol.site.Site;
 import dev.orderpipe.protocol.site.SiteMap;
+import dev.orderpipe.protocol.slot.SiteMessage.Command;
+import dev.orderpipe.protocol.slot.SiteMessage.Status;
+import dev.orderpipe.protocol.slot.SlotTable;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -15,8 +15,8 @@ import dev.orderpipe.protocol.partition.HashRange;
 import dev.orderpipe.protocol.partition.PartitionMap;
 import dev.orderpipe.protocol.partition.SplitCommit;
 import dev.orderpipe.protocol.partition.SplitPlan;
-import dev.orderpipe.protocol.replicaIndex.SplitMessage.AttemptState;
-import dev.orderpipe.protocol.replicaIndex.SplitMessage.SplitCommand;
+import dev.orderpipe.protocol.slot.SplitMessage.AttemptState;
+import dev.orderpipe.protocol.slot.SplitMessage.SplitCommand;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 

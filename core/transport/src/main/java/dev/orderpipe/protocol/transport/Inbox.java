@@ -6,7 +6,7 @@ import dev.orderpipe.io.Environment;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.auth.SivCipher;
-import dev.orderpipe.protocol.replicaIndex.SlotDatagram;
+import dev.orderpipe.protocol.slot.SlotDatagram;
 import dev.orderpipe.protocol.transport.codec.EnvelopeDecoder;
 import dev.orderpipe.protocol.transport.codec.FrameDecoder;
 import java.net.InetSocketAddress;

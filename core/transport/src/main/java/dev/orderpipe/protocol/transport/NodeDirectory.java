@@ -1,9 +1,9 @@
 package dev.orderpipe.protocol.transport;
 
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.replicaIndex.Assignment;
-import dev.orderpipe.protocol.replicaIndex.SlotTable;
 import dev.orderpipe.protocol.site.Site;
+import dev.orderpipe.protocol.slot.Assignment;
+import dev.orderpipe.protocol.slot.SlotTable;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;

@@ -2,7 +2,7 @@ package dev.orderpipe.protocol.transport;
 
 import dev.orderpipe.protocol.Limits;
 import dev.orderpipe.protocol.NodeId;
-import dev.orderpipe.protocol.replicaIndex.SlotTable;
+import dev.orderpipe.protocol.slot.SlotTable;
 import java.net.InetSocketAddress;
 import java.util.List;
 

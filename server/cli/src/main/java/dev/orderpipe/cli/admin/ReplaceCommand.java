@@ -10,7 +10,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.protocol.replicaIndex.ReplaceResult;
+import dev.orderpipe.protocol.slot.ReplaceResult;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.support.CommandException;
 import dev.orderpipe.supervisor.support.Polling;

@@ -1,7 +1,7 @@
 package dev.orderpipe.cli.site;
 
-import dev.orderpipe.protocol.replicaIndex.SiteMessage.Status;
 import dev.orderpipe.protocol.site.Timeline;
+import dev.orderpipe.protocol.slot.SiteMessage.Status;
 import dev.orderpipe.supervisor.operator.SiteProcedures;
 import dev.orderpipe.supervisor.support.CommandException;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package dev.orderpipe.cli.site;
 
 import dev.orderpipe.protocol.config.ClusterDirectory;
-import dev.orderpipe.protocol.replicaIndex.SiteMessage.Status;
 import dev.orderpipe.protocol.site.Timeline;
+import dev.orderpipe.protocol.slot.SiteMessage.Status;
 import dev.orderpipe.supervisor.Cluster;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -10,7 +10,7 @@ import dev.orderpipe.protocol.Addresses;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.record.EjectionCause;
-import dev.orderpipe.protocol.replicaIndex.SlotTable;
+import dev.orderpipe.protocol.slot.SlotTable;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;

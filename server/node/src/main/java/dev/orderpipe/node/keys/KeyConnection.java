@@ -22,7 +22,7 @@ import dev.orderpipe.protocol.auth.KeyTable;
 import dev.orderpipe.protocol.auth.Keyring;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
-import dev.orderpipe.protocol.replicaIndex.KeyMessage.Status;
+import dev.orderpipe.protocol.slot.KeyMessage.Status;
 import dev.orderpipe.protocol.transport.KeyExchange;
 import java.io.IOException;
 import java.time.Duration;

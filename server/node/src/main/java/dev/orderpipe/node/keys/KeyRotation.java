@@ -9,7 +9,7 @@ import dev.orderpipe.protocol.auth.KeyChange.Action;
 import dev.orderpipe.protocol.auth.KeyTable;
 import dev.orderpipe.protocol.auth.Keyring;
 import dev.orderpipe.protocol.auth.Principals;
-import dev.orderpipe.protocol.replicaIndex.KeyMessage.Status;
+import dev.orderpipe.protocol.slot.KeyMessage.Status;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayList;

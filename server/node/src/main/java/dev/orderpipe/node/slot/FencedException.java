@@ -2,7 +2,7 @@ package dev.orderpipe.node.replicaIndex;
 
 import dev.orderpipe.protocol.config.HostAndPort;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.protocol.replicaIndex.Assignment;
+import dev.orderpipe.protocol.slot.Assignment;
 
 /** Stops a node whose slot has another instance. The node must not be started again. */
 public final class FencedException extends RuntimeException {

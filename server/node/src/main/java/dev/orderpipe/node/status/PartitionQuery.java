@@ -11,7 +11,7 @@ import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
-import dev.orderpipe.protocol.replicaIndex.SlotTable;
+import dev.orderpipe.protocol.slot.SlotTable;
 import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.protocol.transport.Outbox;

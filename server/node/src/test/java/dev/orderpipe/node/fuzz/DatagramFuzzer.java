@@ -13,7 +13,7 @@ import dev.orderpipe.protocol.control.RequestsEncoder;
 import dev.orderpipe.protocol.control.SessionProbeEncoder;
 import dev.orderpipe.protocol.record.BatchLayout;
 import dev.orderpipe.protocol.record.RecordType;
-import dev.orderpipe.protocol.replicaIndex.SlotDatagram;
+import dev.orderpipe.protocol.slot.SlotDatagram;
 import dev.orderpipe.protocol.transport.MessageType;
 import dev.orderpipe.simulatedio.FuzzInput;
 import dev.orderpipe.simulatedio.RawMessages;

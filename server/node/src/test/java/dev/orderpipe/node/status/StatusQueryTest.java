@@ -8,7 +8,7 @@ import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.protocol.config.Placement;
-import dev.orderpipe.protocol.replicaIndex.SlotTable;
+import dev.orderpipe.protocol.slot.SlotTable;
 import dev.orderpipe.protocol.transport.MessageHandler;
 import dev.orderpipe.protocol.transport.Transport;
 import dev.orderpipe.simulatedio.SimulatedProcess;

@@ -8,7 +8,7 @@ import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.ClusterDirectory;
 import dev.orderpipe.protocol.partition.SplitPlan;
-import dev.orderpipe.protocol.replicaIndex.SplitMessage.AttemptState;
+import dev.orderpipe.protocol.slot.SplitMessage.AttemptState;
 import java.io.IOException;
 
 /** A {@link SplitClient} on this machine's network. Only one thread may use it. */

@@ -8,7 +8,7 @@ import dev.orderpipe.io.Network;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.auth.Key;
-import dev.orderpipe.protocol.replicaIndex.SlotTable;
+import dev.orderpipe.protocol.slot.SlotTable;
 import dev.orderpipe.simulatedio.Simulation;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
-import dev.orderpipe.protocol.replicaIndex.SlotTable;
+import dev.orderpipe.protocol.slot.SlotTable;
 import dev.orderpipe.protocol.transport.TestEndpoint.Message;
 import dev.orderpipe.simulatedio.Simulation;
 import java.util.List;

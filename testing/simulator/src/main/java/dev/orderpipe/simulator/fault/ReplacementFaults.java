@@ -1,6 +1,6 @@
 package dev.orderpipe.simulator.fault;
 
-import dev.orderpipe.protocol.replicaIndex.SlotDatagram;
+import dev.orderpipe.protocol.slot.SlotDatagram;
 import dev.orderpipe.simulatedio.SimulatedNetwork;
 import dev.orderpipe.simulator.cluster.Draws;
 import dev.orderpipe.simulator.cluster.SimulatedCluster;

@@ -4,7 +4,7 @@ import dev.orderpipe.node.split.SplitClient;
 import dev.orderpipe.node.split.SplitLayout;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.partition.SplitPlan;
-import dev.orderpipe.protocol.replicaIndex.SplitMessage.AttemptState;
+import dev.orderpipe.protocol.slot.SplitMessage.AttemptState;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;

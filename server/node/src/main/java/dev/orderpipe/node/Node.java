@@ -3,7 +3,7 @@ package dev.orderpipe.node;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.DatagramSocket;
 import dev.orderpipe.io.Environment;
-import dev.orderpipe.node.replicaIndex.SlotOccupancy;
+import dev.orderpipe.node.slot.SlotOccupancy;
 import dev.orderpipe.node.status.StatusResponder;
 import dev.orderpipe.node.status.SummaryMetrics;
 import dev.orderpipe.protocol.NodeStatus;

@@ -1,7 +1,7 @@
 package dev.orderpipe.simulator;
 
 import dev.orderpipe.client.GatewaySettings;
-import dev.orderpipe.node.replicaIndex.ReplaceClient;
+import dev.orderpipe.node.slot.ReplaceClient;
 import dev.orderpipe.protocol.slot.SlotDatagram;
 import dev.orderpipe.simulatedio.SimulatedDisk;
 import dev.orderpipe.simulatedio.SimulatedNetwork;

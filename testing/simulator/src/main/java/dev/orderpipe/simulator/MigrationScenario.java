@@ -1,7 +1,7 @@
 package dev.orderpipe.simulator;
 
 import dev.orderpipe.client.GatewaySettings;
-import dev.orderpipe.node.replicaIndex.ReplaceClient;
+import dev.orderpipe.node.slot.ReplaceClient;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.simulatedio.Simulation;
 import dev.orderpipe.simulator.cluster.ClusterSpec;

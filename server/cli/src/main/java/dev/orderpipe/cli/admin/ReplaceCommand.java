@@ -3,7 +3,7 @@ package dev.orderpipe.cli.admin;
 import dev.orderpipe.cli.support.OptionRanges;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.io.system.scheduling.PollingSettings;
-import dev.orderpipe.node.replicaIndex.ReplaceClient;
+import dev.orderpipe.node.slot.ReplaceClient;
 import dev.orderpipe.node.status.NodeState;
 import dev.orderpipe.node.status.NodeSummary;
 import dev.orderpipe.protocol.NodeId;

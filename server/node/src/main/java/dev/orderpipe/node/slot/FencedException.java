@@ -1,4 +1,4 @@
-package dev.orderpipe.node.replicaIndex;
+package dev.orderpipe.node.slot;
 
 import dev.orderpipe.protocol.config.HostAndPort;
 import dev.orderpipe.protocol.config.NodeConfig;

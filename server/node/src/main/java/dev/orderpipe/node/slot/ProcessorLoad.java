@@ -1,4 +1,4 @@
-package dev.orderpipe.node.replicaIndex;
+package dev.orderpipe.node.slot;
 
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;

@@ -1,4 +1,4 @@
-package dev.orderpipe.node.replicaIndex;
+package dev.orderpipe.node.slot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

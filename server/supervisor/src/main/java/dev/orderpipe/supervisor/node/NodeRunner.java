@@ -9,7 +9,7 @@ import dev.orderpipe.node.NodeIdentity;
 import dev.orderpipe.node.NodeSettings;
 import dev.orderpipe.node.memory.BudgetMonitor;
 import dev.orderpipe.node.memory.MemoryBudget;
-import dev.orderpipe.node.replicaIndex.FencedException;
+import dev.orderpipe.node.slot.FencedException;
 import dev.orderpipe.node.status.SummaryMetrics;
 import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.UnsupportedVersionException;

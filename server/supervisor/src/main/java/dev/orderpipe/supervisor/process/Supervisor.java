@@ -3,7 +3,7 @@ package dev.orderpipe.supervisor.process;
 import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.io.system.disk.FileDisk;
 import dev.orderpipe.io.system.scheduling.PollingSettings;
-import dev.orderpipe.node.replicaIndex.HostAgent;
+import dev.orderpipe.node.slot.HostAgent;
 import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.supervisor.Cluster;
 import dev.orderpipe.supervisor.LaunchMode;

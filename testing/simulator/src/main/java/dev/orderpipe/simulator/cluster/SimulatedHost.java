@@ -1,7 +1,7 @@
 package dev.orderpipe.simulator.cluster;
 
 import dev.orderpipe.io.Agent;
-import dev.orderpipe.node.replicaIndex.HostAgent;
+import dev.orderpipe.node.slot.HostAgent;
 import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;

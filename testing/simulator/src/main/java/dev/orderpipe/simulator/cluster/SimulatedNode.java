@@ -5,7 +5,7 @@ import dev.orderpipe.node.NodeDisks;
 import dev.orderpipe.node.NodeHooks;
 import dev.orderpipe.node.NodeIdentity;
 import dev.orderpipe.node.NodeSettings;
-import dev.orderpipe.node.replicaIndex.FencedException;
+import dev.orderpipe.node.slot.FencedException;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.NodeStatus;
 import dev.orderpipe.protocol.Role;

@@ -1,6 +1,6 @@
 package dev.orderpipe.simulator.cluster;
 
-import dev.orderpipe.node.replicaIndex.ReplaceClient;
+import dev.orderpipe.node.slot.ReplaceClient;
 import dev.orderpipe.protocol.auth.KeySource;
 import dev.orderpipe.protocol.auth.Principals;
 import dev.orderpipe.simulatedio.SimulatedProcess;

@@ -5,7 +5,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 
-/** The FIX session of the client whose name is "c" and its account. */
+/** The FIX session of one client, which trades on one account. */
 final class FixConnection extends Connection {
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss.SSS").withZone(ZoneOffset.UTC);
@@ -16,11 +16,13 @@ final class FixConnection extends Connection {
 
   private static volatile Timestamp timestamp = new Timestamp(0, "");
 
+  private final String clientName;
   private long sentMessageCount;
   private long receivedMessageCount;
 
-  FixConnection(int account, String idPrefix, String password) throws IOException {
+  FixConnection(String clientName, int account, String idPrefix, String password) throws IOException {
     super(GatewayProcess.FIX_PORT, account, idPrefix);
+    this.clientName = clientName;
     isReady = false;
     appendText(formatMessage('A', "98=0\001108=300\001141=Y\001554=" + password));
   }
@@ -70,8 +72,8 @@ final class FixConnection extends Connection {
     String body =
         "35="
             + type
-            + "\00149=c"
-            + account
+            + "\00149="
+            + clientName
             + "\00156=ORDERPIPE\00134="
             + ++sentMessageCount
             + "\00152="

@@ -66,19 +66,14 @@ public final class FrontEndBenchmark {
     FrontEndBenchmark benchmark = new FrontEndBenchmark(arguments);
     List<Run> runs =
         List.of(arguments).subList(4, arguments.length).stream().map(Run::parse).toList();
-    benchmark.addClients(runs.stream().mapToInt(Run::connectionCount).max().orElse(0));
+    benchmark.fundAccounts(runs.stream().mapToInt(Run::connectionCount).max().orElse(0));
     for (Run run : runs) {
       benchmark.measureRun(run);
     }
   }
 
-  /** Copies the benchmark's client file, and funds the accounts through a gateway of its own. */
-  private void addClients(int count) throws Exception {
-    Path clients = directory.resolve("clients");
-    byte[] content = Files.readAllBytes(clients.resolve(CLIENT_NAME + ".json"));
-    for (int account = 1; account <= count; account++) {
-      Files.write(clients.resolve("c" + account + ".json"), content);
-    }
+  /** Uses a gateway of its own. */
+  private void fundAccounts(int count) throws Exception {
     try (var _ = new GatewayProcess(directory, firstCore, 4, "--fix-port=0");
         HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       List<Callable<String>> deposits = new ArrayList<>();
@@ -112,11 +107,16 @@ public final class FrontEndBenchmark {
     int threadCount =
         Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 1, run.connectionCount);
     List<LoadThread> threads = new ArrayList<>();
+    String idPrefix = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX) + "-";
+    boolean isFix = run.api.equals("fix");
+    // The clients are new, so that the gateway does not load the orders of earlier runs.
+    Path clients = directory.resolve("clients");
+    for (int account = 1; isFix && account <= run.connectionCount; account++) {
+      Files.copy(clients.resolve(CLIENT_NAME + ".json"), clients.resolve(idPrefix + account + ".json"));
+    }
     try (GatewayProcess gateway =
         new GatewayProcess(
             directory, firstCore, run.coreCount, "--fix-port=" + GatewayProcess.FIX_PORT)) {
-      String idPrefix = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX) + "-";
-      boolean isFix = run.api.equals("fix");
       for (int account = 1; account <= run.connectionCount; account++) {
         if (account <= threadCount) {
           // An HTTP client spreads a busy account's requests over its connections.
@@ -126,7 +126,7 @@ public final class FrontEndBenchmark {
             .get((account - 1) % threadCount)
             .addConnection(
                 isFix
-                    ? new FixConnection(account, idPrefix, password)
+                    ? new FixConnection(idPrefix + account, account, idPrefix, password)
                     : new HttpLoadConnection(account, idPrefix, authorization, tradingDay));
       }
       for (LoadThread thread : threads) {

@@ -72,15 +72,8 @@ public final class GatewayServer implements Closeable {
   private static final Duration TLS_RELOAD_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_IO_THREADS = 8;
 
-  /**
-   * A thread spins only while its waits are this short, when it nearly fills a core anyway. See
-   * journal/fix-engine.md.
-   */
-  private static final PollingSettings POLLING =
-      new PollingSettings(
-          /* usesNativeCalls= */ false,
-          TimeUnit.MICROSECONDS.toNanos(200),
-          /* spinsForDisk= */ false);
+  /** No thread spins, because the kernel needs an idle core to place the feed's thread. */
+  private static final PollingSettings POLLING = PollingSettings.PORTABLE;
 
   /** Closed in the reverse order of their creation. */
   private final Deque<Closeable> resources = new ArrayDeque<>();

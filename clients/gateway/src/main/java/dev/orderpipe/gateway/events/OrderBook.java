@@ -24,6 +24,8 @@ final class OrderBook {
   private final FieldCodec codec = new FieldCodec();
   private final OrderEvent previous = new OrderEvent();
   private final OrderEvent moved = new OrderEvent();
+  private final OrderKeys selectedKeys = new OrderKeys();
+  private final OrderKeys addedKeys = new OrderKeys();
   private final AtomicLong evictedOrderCount = new AtomicLong();
   private long openBytes;
 
@@ -67,6 +69,12 @@ final class OrderBook {
   void readEvent(long offset, OrderEvent target) {
     boolean isStored = ring.tryReadEvent(offset, codec, target);
     Invariants.check(isStored, "an indexed record is stored", offset, ring.getHead());
+  }
+
+  /** Like {@link #readEvent}, and saves {@link #appendEvent} from decoding that record again. */
+  void selectOrder(long offset, OrderEvent target) {
+    readEvent(offset, target);
+    index.computeKeys(target, offset, selectedKeys);
   }
 
   /** Makes room for {@code byteCount} bytes. It changes offsets, so it must precede a lookup. */
@@ -161,23 +169,26 @@ final class OrderBook {
   }
 
   private void indexOrder(OrderEvent order, long offset) {
-    long displacedOffset = index.findOffset(index.computeOwnKey(order));
+    index.computeKeys(order, offset, addedKeys);
+    long displacedOffset = index.findOffset(addedKeys.ownKey);
     if (displacedOffset != OrderIndex.ABSENT) {
       supersedeOrder(displacedOffset, offset);
     }
-    index.addOrder(order, offset);
+    index.addOrder(addedKeys);
     openBytes += order.isOpen() ? ring.getLength(offset) : 0;
   }
 
   private void supersedeOrder(long offset, long successorOffset) {
-    readEvent(offset, previous);
-    unindexOrder(previous, offset, /* isReplaced= */ true);
+    if (selectedKeys.offset != offset) {
+      selectOrder(offset, previous);
+    }
+    unindexSelectedOrder(/* isReplaced= */ true);
     ring.setSuccessor(offset, successorOffset);
   }
 
-  private void unindexOrder(OrderEvent order, long offset, boolean isReplaced) {
-    index.removeOrder(order, offset, isReplaced);
-    openBytes -= order.isOpen() ? ring.getLength(offset) : 0;
+  private void unindexSelectedOrder(boolean isReplaced) {
+    index.removeOrder(selectedKeys, isReplaced);
+    openBytes -= selectedKeys.isOpen ? ring.getLength(selectedKeys.offset) : 0;
   }
 
   private void moveFirstRecord() throws IOException {
@@ -192,14 +203,14 @@ final class OrderBook {
       appendSubscription(Objects.requireNonNull(subscriptions.findByName(codec.readString())));
       ring.commitRecords();
     } else if (kind >= EventRing.EVENT && ring.getSuccessor(offset) == 0) {
-      readEvent(offset, moved);
+      selectOrder(offset, moved);
       if (moved.isOpen() && openBytes <= ring.getCapacity() / OPEN_SHARE_DIVISOR) {
         moved.clearEvent();
         moved.previousOffset = offset;
         appendEvent(moved);
       } else {
         evictedOrderCount.addAndGet(moved.isOpen() ? 1 : 0);
-        unindexOrder(moved, offset, /* isReplaced= */ false);
+        unindexSelectedOrder(/* isReplaced= */ false);
       }
     }
     ring.removeFirstRecord();

@@ -92,7 +92,7 @@ final class OrderEditor {
     if (offset == OrderIndex.ABSENT) {
       return false;
     }
-    book.readEvent(offset, order);
+    book.selectOrder(offset, order);
     return order.sequence >= record.getSequence();
   }
 

@@ -70,41 +70,51 @@ final class OrderIndex {
     return offsetsByKey.get(key);
   }
 
-  /** Returns the key of the own ID of {@code order}. */
-  long computeOwnKey(OrderEvent order) {
-    return computeKey(order.account, order.id, order.isOpen() ? OPEN : order.day);
+  /** Sets {@code target} to the keys of {@code order}, whose record is at {@code offset}. */
+  OrderKeys computeKeys(OrderEvent order, long offset, OrderKeys target) {
+    long account = order.account;
+    boolean isOpen = order.isOpen();
+    target.offset = offset;
+    target.account = account;
+    target.isOpen = isOpen;
+    target.ownKey = computeKey(account, order.id, isOpen ? OPEN : order.day);
+    target.replaceKey =
+        order.replaceId.getLength() == 0
+            ? ABSENT
+            : computeKey(account, order.replaceId, isOpen ? OPEN : order.replaceDay);
+    target.pendingKey =
+        order.isReplacePending() ? computeKey(account, order.pendingReplaceId, OPEN) : ABSENT;
+    return target;
   }
 
   /** No indexed order has the own key of {@code order}. */
-  void addOrder(OrderEvent order, long offset) {
-    long ownKey = computeOwnKey(order);
-    offsetsByKey.put(ownKey, offset);
-    if (order.replaceId.getLength() > 0) {
-      offsetsByKey.put(computeReplaceKey(order), offset);
+  void addOrder(OrderKeys order) {
+    offsetsByKey.put(order.ownKey, order.offset);
+    if (order.replaceKey != ABSENT) {
+      offsetsByKey.put(order.replaceKey, order.offset);
     }
-    if (order.isReplacePending()) {
-      offsetsByKey.put(computePendingKey(order), offset);
+    if (order.pendingKey != ABSENT) {
+      offsetsByKey.put(order.pendingKey, order.offset);
     }
     AccountOrders orders = ordersByAccount.computeIfAbsent(order.account, _ -> new AccountOrders());
     orders.orderCount++;
-    if (order.isOpen()) {
-      orders.openKeys.add(ownKey);
+    if (order.isOpen) {
+      orders.openKeys.add(order.ownKey);
     }
   }
 
   /** {@code isReplaced} keeps the account's entry for the {@link #addOrder} that follows. */
-  void removeOrder(OrderEvent order, long offset, boolean isReplaced) {
-    long ownKey = computeOwnKey(order);
-    offsetsByKey.remove(ownKey, offset);
-    if (order.replaceId.getLength() > 0) {
-      offsetsByKey.remove(computeReplaceKey(order), offset);
+  void removeOrder(OrderKeys order, boolean isReplaced) {
+    offsetsByKey.remove(order.ownKey, order.offset);
+    if (order.replaceKey != ABSENT) {
+      offsetsByKey.remove(order.replaceKey, order.offset);
     }
-    if (order.isReplacePending()) {
-      offsetsByKey.remove(computePendingKey(order), offset);
+    if (order.pendingKey != ABSENT) {
+      offsetsByKey.remove(order.pendingKey, order.offset);
     }
     AccountOrders orders = Objects.requireNonNull(ordersByAccount.get(order.account));
-    if (order.isOpen()) {
-      orders.openKeys.remove(ownKey);
+    if (order.isOpen) {
+      orders.openKeys.remove(order.ownKey);
     }
     if (--orders.orderCount == 0 && !isReplaced) {
       ordersByAccount.remove(order.account);
@@ -136,15 +146,6 @@ final class OrderIndex {
     offsetsByKey.clear();
     ordersByAccount.clear();
     offsetsByFormerName.clear();
-  }
-
-  private long computeReplaceKey(OrderEvent order) {
-    return computeKey(order.account, order.replaceId, order.isOpen() ? OPEN : order.replaceDay);
-  }
-
-  private long computePendingKey(OrderEvent order) {
-
-    return computeKey(order.account, order.pendingReplaceId, OPEN);
   }
 
   private long computeKey(long account, TextField name, int day) {

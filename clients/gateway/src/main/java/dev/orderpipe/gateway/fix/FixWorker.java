@@ -39,8 +39,12 @@ public final class FixWorker implements Agent, AutoCloseable {
 
   private static final int TOTAL_WEIGHT = 256;
 
-  /** The polling thread's time for a request, relative to that of its session thread. */
-  private static final double CLUSTER_COST = 0.16;
+  /**
+   * The time that the cluster session and the feed's thread take for a request, relative to that of
+   * its session thread. The kernel moves the feed's thread to the polling thread's core, which so
+   * is the least busy one.
+   */
+  private static final double CLUSTER_COST = 0.26;
 
   private final PipelineChannel channel;
   private final OrderApplication application;

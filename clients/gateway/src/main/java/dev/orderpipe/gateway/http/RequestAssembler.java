@@ -99,6 +99,10 @@ final class RequestAssembler {
   }
 
   private static URI parseTarget(String text) {
+    Submission submission = Submission.findByPath(text);
+    if (submission != null) {
+      return submission.uri;
+    }
     try {
       URI uri = new URI(text);
       if (uri.getRawFragment() == null

@@ -2,6 +2,7 @@ package dev.orderpipe.gateway.http;
 
 import dev.orderpipe.gateway.auth.Permissions;
 import dev.orderpipe.gateway.auth.Privilege;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -37,6 +38,9 @@ enum Submission {
 
   final String path;
 
+  /** The parsed {@link #path}, which saves parsing the target of most requests. */
+  final URI uri;
+
   @SuppressWarnings("ImmutableEnumChecker") // The list is unmodifiable.
   final List<String> fieldNames;
 
@@ -45,6 +49,7 @@ enum Submission {
   Submission(String resource, @Nullable Privilege privilege, String ownFieldNames) {
     this.privilege = privilege;
     path = "/v1/" + resource;
+    uri = URI.create(path);
     fieldNames =
         List.of(
             ("account id trading_day transact_time trader capacity " + ownFieldNames).split(" "));

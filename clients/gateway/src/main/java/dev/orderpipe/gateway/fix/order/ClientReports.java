@@ -152,10 +152,14 @@ final class ClientReports {
 
   /** Takes the router's current event, which is at {@code offset}. */
   void offerEvent(OrderEvent event, long offset) {
-    if (laggingCursor != null || !subscription.receivesChange(event)) {
+    if (laggingCursor != null) {
       return;
     }
-    if (output.hasBacklog() || !tryReportEvent(event, router.getOffset())) {
+    // Most events were reported by their answers, so that test precedes those that miss the cache.
+    if (sentReports.containsKey(computeKey(event))) {
+      removeRouteIfClosed(event);
+    } else if (subscription.receivesChange(event)
+        && (output.hasBacklog() || !tryReportEvent(event, router.getOffset()))) {
       startLagging(offset);
     }
   }
@@ -328,10 +332,7 @@ final class ClientReports {
 
   /** Returns false if {@code event} must wait for the result of a request. */
   private boolean tryReportEvent(OrderEvent event, long nextOffset) {
-    long position = ExecIds.packPosition(event.partition, event.sequence);
-    long key =
-        ExecIds.computeKey(
-            position, router.findHistoryId(event), event.isBulk() ? event.orderSequence : 0);
+    long key = computeKey(event);
     if (!sentReports.containsKey(key) && client.permissions().accounts().contains(event.account)) {
       sendEarlierAnswers(event);
       RequestLifecycle cause = findCause(event);
@@ -339,22 +340,32 @@ final class ClientReports {
         return false;
       }
       if (isRecovering()) {
+        long position = ExecIds.packPosition(event.partition, event.sequence);
         sentReports.addReport(output.getStore().getNextNumber(), position, key);
       }
       sendEvent(event, cause);
       output.getStore().setEventOffset(nextOffset);
     }
-    if (!event.isOpen() && !routesByOrder.isEmpty()) {
-      routesByOrder.remove(hashOrder(event));
-    }
+    removeRouteIfClosed(event);
     return true;
   }
 
+  private long computeKey(OrderEvent event) {
+    return ExecIds.computeKey(
+        ExecIds.packPosition(event.partition, event.sequence),
+        router.findHistoryId(event),
+        event.isBulk() ? event.orderSequence : 0);
+  }
+
+  private void removeRouteIfClosed(OrderEvent event) {
+    if (!event.isOpen() && !routesByOrder.isEmpty()) {
+      routesByOrder.remove(hashOrder(event));
+    }
+  }
+
   private @Nullable RequestLifecycle findCause(OrderEvent event) {
-    return event.gatewayId == router.gatewayId
-            && event.getRequesterHash() == subscription.getClientHash()
-        ? exchanges.findCause(event)
-        : null;
+    RequestLifecycle cause = event.gatewayId == router.gatewayId ? exchanges.findCause(event) : null;
+    return cause != null && event.getRequesterHash() == subscription.getClientHash() ? cause : null;
   }
 
   private void sendEvent(OrderEvent event, @Nullable RequestLifecycle cause) {

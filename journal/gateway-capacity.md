@@ -117,3 +117,52 @@ Four cores now share the work, but two gain nothing clear. The serial collector 
 What stands in the way is the CPU time: of each thread's samples, half are in the kernel, and the rest is flat, with no method above 3%.
 Untried: batching the system calls with io_uring, running HTTP on the FIX threads instead of three busy threads on two cores, and a
 profile on the EPYC, where two of its CPUs may be one physical core.
+
+## With order events
+
+After the order events, FIX at 100,000/s on 2 cores had a p99 of 95 to 1,069 ms. `async-profiler` sampled that load on a busy Xeon, where
+both cores were full, so a request took 20 us:
+
+| Part | Share | us |
+|---|--:|--:|
+| The clients' sockets: `write` with the delivery over loopback, `read`, `epoll_wait` | 32% | 6.3 |
+| Java's channels, selector and the connections' queues | 7% | 1.4 |
+| Parsing, checking and submitting a request | 17% | 3.4 |
+| Its report, and storing that | 13% | 2.6 |
+| The cluster session, with the hand-over between threads | 8% | 1.5 |
+| The feed's thread: decrypting and projecting | 11% | 2.2 |
+| Offering each event to its client | 7% | 1.3 |
+| The compiler, yields and the rest | 5% | 1.0 |
+
+The kernel's 6.3 us are the limit while each request is one read and one write, which gives 310,000/s on 2 cores. No Java method has over
+2.2%. Half of `read` was an acknowledgement that Linux sends when a second request arrives before the first one's report, so a queue makes
+each request dearer, until it is long enough for batches.
+
+So the gateway sits at its capacity at that rate, and whatever takes a core for a while leaves a queue that drains slowly. These were such causes:
+
+| Cause | Change |
+|---|---|
+| The index of orders doubled up to 1,400,000 keys, with a rehash each time | It starts at the size that the ring can fill |
+| The threads' shares of the sessions ignored the feed's thread, so one core had 10% more work than the other | The polling thread gets 37% of the sessions instead of 42%, and the kernel moves the feed's thread to its core |
+| Spinning threads left no idle core, to which the kernel would move that thread | No thread spins |
+| The maintenance thread listed all subscriptions 50 times a second | It does so only after a change |
+| A gateway without FIX clients got 500 positions a second, each of which woke two threads | It gets 20 |
+| Each change decoded its order twice | `OrderKeys` keeps the first result |
+| The benchmark reused its clients' names, so a second run loaded the first one's orders, with up to 0.3 cores | Each run has new clients |
+
+None of these was timed alone. The JVM's options were, on a quiet EPYC machine with `run-lan 3 4`, for 5 s after 8 s of warm-up. That build had
+the first, fourth and fifth change. A run in parentheses also loaded an earlier run's orders. The cells are p50 and p99 in ms.
+
+| Options | FIX, 100,000/s | HTTP, 50,000/s |
+|---|---|---|
+| ZGC | 19, 1,013; (15, 1,148) | 3.4, 15 |
+| The serial collector, compact headers and huge pages | 10, 86; (57, 3,840) | 3.3, 17 |
+| Those, and no spinning | 2.4, 24; (20, 2,005) | 2.1, 21 |
+| Those, and the stores on tmpfs | (7.2, 787) | |
+| Those, and compiler threads at nice 15 | 31, 3,148; (431, 4,661) | |
+| Those, and no uncommon traps | 3.3, 171; (9.6, 882) | |
+| Those, and the default inlining | 165, 3,920 | |
+| Those, Unsafe for Netty and a young generation of 32 MiB | | 2.6, 13 |
+
+The p99s of seconds are a backlog from the warm-up, in which the compiler competes with the load. Starving the compiler, or giving it more
+work, made that worse. The serial collector's cost is its pauses: 1.3 to 2 ms under HTTP, and a full collection once the old generation is full.

@@ -97,3 +97,25 @@ Send an OrderMassStatusRequest with MassStatusReqType(585) 7, or 1 with Symbol, 
 Each open order of the client, and each closed or rejected one that the gateway still has, gets an Order Status report. The list includes every decision before the request, and an order that
 changes meanwhile can appear twice. A report with OrderID `NONE` ends it, which has the Text `end of N status reports`, and in 4.4 TotNumReports(911) and LastRptRequested(912).
 If the gateway cannot start within 30 s, the answer is a BusinessMessageReject with reason 4.
+
+## Which request an event answers
+
+An event was taken as the answer of the oldest FIX request with its key. But an equal request over HTTP can precede that one, whose answer is then a
+repeated decision and needs PossResend(97). A conflicting cancel even got the other's Canceled report.
+
+| Option | Why not |
+|---|---|
+| Copy the flag from the answer | The event can come first. Its state can also be older than the request |
+| Match the record's number in its session | The library does not tell it, and a request's thread would learn it only after the event |
+| **The event waits for the result of the request's first attempt** | Chosen. A result is nearly always earlier anyway |
+
+In an overload, a fifth of the time for reports went into events that had overtaken their results, and a cursor per waiting client would add to the load. So the thread's own
+cursor waits for up to 20 ms first. After a timeout or a restart, the key still decides, because any attempt may be the original.
+
+## Wrong answers that remain
+
+- **An interrupted kill switch of a client.** Its steps close orders in the order of the risk table's rows, which no record names. The cluster
+  would have to continue the steps by itself, or a decision would have to list its orders.
+- **A resent cancel without OrderID** finds its order by a query, which prefers the latest date. A second query for the date before that
+  would fail once that date is dropped. The remedy is the order's date in the repeated decision, which the index of requests has no room for.
+- **Orders before the audit record, or evicted ones.** The risk stage keeps neither an order's ID nor its client as text, so nothing can list them.

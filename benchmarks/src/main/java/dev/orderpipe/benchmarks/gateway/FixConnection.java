@@ -20,7 +20,8 @@ final class FixConnection extends Connection {
   private long sentMessageCount;
   private long receivedMessageCount;
 
-  FixConnection(String clientName, int account, String idPrefix, String password) throws IOException {
+  FixConnection(String clientName, int account, String idPrefix, String password)
+      throws IOException {
     super(GatewayProcess.FIX_PORT, account, idPrefix);
     this.clientName = clientName;
     isReady = false;

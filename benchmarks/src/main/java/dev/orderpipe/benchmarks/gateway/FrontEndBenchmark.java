@@ -112,7 +112,8 @@ public final class FrontEndBenchmark {
     // The clients are new, so that the gateway does not load the orders of earlier runs.
     Path clients = directory.resolve("clients");
     for (int account = 1; isFix && account <= run.connectionCount; account++) {
-      Files.copy(clients.resolve(CLIENT_NAME + ".json"), clients.resolve(idPrefix + account + ".json"));
+      Files.copy(
+          clients.resolve(CLIENT_NAME + ".json"), clients.resolve(idPrefix + account + ".json"));
     }
     try (GatewayProcess gateway =
         new GatewayProcess(

@@ -21,7 +21,9 @@ import dev.orderpipe.gateway.net.TlsIdentity;
 import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.system.SystemEnvironment;
+import dev.orderpipe.io.system.linux.Linux;
 import dev.orderpipe.io.system.scheduling.PollingSettings;
+import dev.orderpipe.io.system.scheduling.ThreadScheduling;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -72,9 +74,6 @@ public final class GatewayServer implements Closeable {
   private static final Duration TLS_RELOAD_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_IO_THREADS = 8;
 
-  /** No thread spins, because the kernel needs an idle core to place the feed's thread. */
-  private static final PollingSettings POLLING = PollingSettings.PORTABLE;
-
   /** Closed in the reverse order of their creation. */
   private final Deque<Closeable> resources = new ArrayDeque<>();
 
@@ -83,7 +82,11 @@ public final class GatewayServer implements Closeable {
   private final GatewayMetrics metrics = new GatewayMetrics();
   private final int coreCount = Runtime.getRuntime().availableProcessors();
   private final Selector selector = Selector.open();
-  private final SystemEnvironment environment = new SystemEnvironment(POLLING, selector);
+
+  /** No thread spins, because the kernel needs an idle core to place the feed's thread. */
+  private final SystemEnvironment environment =
+      new SystemEnvironment(PollingSettings.PORTABLE, selector);
+
   private final Clock clock = environment.getClock();
   private final ConnectionLimit limit =
       new ConnectionLimit(ConnectionLimit.computeMaxCount(), clock);
@@ -164,6 +167,10 @@ public final class GatewayServer implements Closeable {
               diskExecutor,
               Math.min(coreCount, MAX_IO_THREADS));
       startFix(shared, fix.endpoint, Objects.requireNonNull(fixListener));
+    }
+    if (Linux.isAvailable()) {
+      // Every request passes this thread twice, so it must not wait for another's time slice.
+      ThreadScheduling.requestShortTimeSlice(/* threadId= */ 0);
     }
     readyListener.run();
     Agent cycle = new PollingCycle(agents.toArray(Agent[]::new), clock);
@@ -267,7 +274,7 @@ public final class GatewayServer implements Closeable {
 
   private void startFix(FixWorker.Shared shared, Endpoint endpoint, ServerSocketChannel listener)
       throws IOException {
-    FixServer server = new FixServer(shared, selector, POLLING, endpoint, listener, limit);
+    FixServer server = new FixServer(shared, selector, endpoint, listener, limit);
     resources.push(server::close);
     // Requests are forwarded in the cycle in which they arrive.
     agents.addFirst(server);

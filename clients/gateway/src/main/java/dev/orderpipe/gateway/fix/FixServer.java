@@ -27,14 +27,13 @@ public final class FixServer implements Agent, AutoCloseable {
   public FixServer(
       FixWorker.Shared shared,
       Selector selector,
-      PollingSettings polling,
       Endpoint endpoint,
       ServerSocketChannel listener,
       ConnectionLimit limit)
       throws IOException {
     workers.add(new FixWorker(shared, 0, selector, shared.wakeUpPollingThread()));
     while (workers.size() < shared.workerCount()) {
-      startWorker(shared, polling);
+      startWorker(shared);
     }
     server =
         new TcpServer(endpoint, listener, workers.stream().map(FixWorker::getLoop).toList(), limit);
@@ -73,9 +72,9 @@ public final class FixServer implements Agent, AutoCloseable {
     threads.forEach(thread -> thread.completion.join());
   }
 
-  private void startWorker(FixWorker.Shared shared, PollingSettings polling) throws IOException {
+  private void startWorker(FixWorker.Shared shared) throws IOException {
     Selector selector = Selector.open();
-    SystemEnvironment environment = new SystemEnvironment(polling, selector);
+    SystemEnvironment environment = new SystemEnvironment(PollingSettings.PORTABLE, selector);
     FixWorker worker = new FixWorker(shared, workers.size(), selector, environment::wakeUp);
     Runnable task =
         () -> {

@@ -128,6 +128,14 @@ public final class FieldValue implements CharSequence {
     return (char) (bytes[start + index] & 0xff);
   }
 
+  /** The inherited method makes a virtual call per character. */
+  @Override
+  public void getChars(int fromIndex, int toIndex, char[] target, int targetIndex) {
+    for (int index = fromIndex; index < toIndex; index++) {
+      target[targetIndex + index - fromIndex] = charAt(index);
+    }
+  }
+
   @Override
   public CharSequence subSequence(int fromIndex, int toIndex) {
     return toString().substring(fromIndex, toIndex);

@@ -364,7 +364,8 @@ final class ClientReports {
   }
 
   private @Nullable RequestLifecycle findCause(OrderEvent event) {
-    RequestLifecycle cause = event.gatewayId == router.gatewayId ? exchanges.findCause(event) : null;
+    RequestLifecycle cause =
+        event.gatewayId == router.gatewayId ? exchanges.findCause(event) : null;
     return cause != null && event.getRequesterHash() == subscription.getClientHash() ? cause : null;
   }
 

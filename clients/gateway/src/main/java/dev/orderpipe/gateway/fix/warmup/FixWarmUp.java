@@ -15,7 +15,6 @@ import dev.orderpipe.gateway.net.ConnectionLimit;
 import dev.orderpipe.gateway.net.Endpoint;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.system.SystemClock;
-import dev.orderpipe.io.system.scheduling.PollingSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -70,13 +69,7 @@ public final class FixWarmUp {
     try (stores;
         selector;
         FixServer server =
-            new FixServer(
-                shared,
-                selector,
-                PollingSettings.PORTABLE,
-                endpoint,
-                endpoint.openListener(),
-                limit)) {
+            new FixServer(shared, selector, endpoint, endpoint.openListener(), limit)) {
       for (int index = 0; index < SESSION_COUNT; index++) {
         long endNs = clock.getMonotonicNs() + duration.toNanos() / SESSION_COUNT;
         try (WarmUpClient client = new WarmUpClient(server.getPort(), password, clock)) {

@@ -44,7 +44,7 @@ public final class ThreadScheduling {
   }
 
   /** From Linux 6.12 on, such a thread preempts those of the same priority when it wakes up. */
-  static void requestShortTimeSlice(int threadId) {
+  public static void requestShortTimeSlice(int threadId) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
       attributes.set(ValueLayout.JAVA_INT, 0, SCHED_ATTR_BYTES);

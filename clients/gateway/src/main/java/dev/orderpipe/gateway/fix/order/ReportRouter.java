@@ -36,8 +36,11 @@ final class ReportRouter implements Agent, OrderViewer {
    */
   private static final long MAX_RESULT_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** Each client's timers are checked in one of so many slices. */
-  private static final int SLICE_COUNT = 10;
+  /** Each client's timers are checked in one of at least so many slices. */
+  private static final int MIN_SLICE_COUNT = 10;
+
+  /** A check misses the cache, and those of 10,000 clients took 6% of the gateway's time. */
+  private static final int MAX_CLIENTS_PER_SLICE = 128;
 
   /** A longer time between two cycles is a pause of the process. */
   private static final long MAX_CYCLE_NS = TimeUnit.SECONDS.toNanos(1);
@@ -84,7 +87,7 @@ final class ReportRouter implements Agent, OrderViewer {
   private long nextSliceNs = Long.MIN_VALUE;
   private int sliceIndex;
 
-  /** {@code timerListener} gets each client ten times a second. */
+  /** {@code timerListener} gets each client up to ten times a second. */
   ReportRouter(
       OrderApplication.Context context,
       Consumer<ClientReports> timerListener,
@@ -328,8 +331,9 @@ final class ReportRouter implements Agent, OrderViewer {
     }
     releaseAnswers();
     hasRunnableClient = !busyClients.isEmpty();
-    sliceIndex = (sliceIndex + 1) % SLICE_COUNT;
-    for (int index = sliceIndex; index < clients.size(); index += SLICE_COUNT) {
+    int sliceCount = Math.max(MIN_SLICE_COUNT, Math.ceilDiv(clients.size(), MAX_CLIENTS_PER_SLICE));
+    sliceIndex = (sliceIndex + 1) % sliceCount;
+    for (int index = sliceIndex; index < clients.size(); index += sliceCount) {
       clients.get(index).checkTimers();
       timerListener.accept(clients.get(index));
     }

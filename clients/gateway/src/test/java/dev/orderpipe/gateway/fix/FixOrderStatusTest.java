@@ -87,6 +87,13 @@ class FixOrderStatusTest {
     connection.expectMessage("35=j", "379=A");
   }
 
+  @Test
+  void aStatusReportRepeatsTheOrdStatusReqId() {
+    connection.sendMessage('H', 2, "1=1|11=A|55=IBM|54=1|790=S-1");
+    pipeline.answerStatusQuery(createOpenOrder(3, TODAY));
+    connection.expectMessage("150=I", "790=S-1");
+  }
+
   @ParameterizedTest
   @CsvSource({"FILLED, 39=2, 102=0", "CANCELLED, 39=4, 102=0", "REJECTED, 39=8, 102=1"})
   void aCancelOfAClosedOrderIsTooLate(OrderStatus status, String ordStatus, String reason) {

@@ -108,7 +108,8 @@ class Checker:
         self.record = record
         self.violations = list(record["incidents"])
         self.counts = collections.Counter()
-        self.rows = {get_position(row): normalize_row(row) for row in record["audit"]}
+        rows = (row for row in record["audit"] if row["type"] != "gateway_rejection")
+        self.rows = {get_position(row): normalize_row(row) for row in rows}
         self.partitions = {item["partition"]: item for item in record["status"][-1]["partitions"]}
         self.owners = {
             row["account"]: row["partition"]

@@ -32,11 +32,13 @@ def kill_servers(recorder, *servers, loses_memory=False, loses_disk=False):
         server.start_nodes()
 
 
-def pause_server(recorder, server):
-    recorder.log_step(f"pause {server.name}")
-    server.send_signal(signal.SIGSTOP)
+def pause_servers(recorder, *servers):
+    recorder.log_step(f"pause {[server.name for server in servers]}")
+    for server in servers:
+        server.send_signal(signal.SIGSTOP)
     time.sleep(FAULT_SECONDS)
-    server.send_signal(signal.SIGCONT)
+    for server in servers:
+        server.send_signal(signal.SIGCONT)
 
 
 def isolate_server(recorder, server):
@@ -56,7 +58,7 @@ def isolate_server(recorder, server):
 
 
 def inject_any_fault(recorder, server):
-    recorder.rng.choice([kill_servers, pause_server, isolate_server])(recorder, server)
+    recorder.rng.choice([kill_servers, pause_servers, isolate_server])(recorder, server)
 
 
 def kill_clients(recorder):
@@ -98,7 +100,7 @@ def run_failovers(recorder):
     site = recorder.site
     kill_servers(recorder, site.wait_until_active()[0])
     kill_clients(recorder)
-    pause_server(recorder, site.wait_until_active()[0])
+    pause_servers(recorder, site.wait_until_active()[0])
     isolate_server(recorder, site.wait_until_active()[0])
     while (servers := site.wait_until_active()) and recorder.has_load_for(20):
         kill_clients(recorder)
@@ -110,11 +112,14 @@ def run_failovers(recorder):
 
 def run_outages(recorder):
     site = recorder.site
+    pause_servers(recorder, *site.wait_until_active()[1:])
     kill_servers(recorder, *site.wait_until_active()[:2])
     kill_servers(recorder, site.wait_until_active()[0], loses_memory=True, loses_disk=True)
     servers = site.wait_until_active()
     kill_clients(recorder)
     kill_servers(recorder, *servers, loses_memory=True)
+    while (servers := site.wait_until_active()) and recorder.has_load_for(15):
+        pause_servers(recorder, *recorder.rng.sample(servers, 2))
 
 
 def run_date_change(recorder):

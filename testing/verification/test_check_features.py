@@ -120,6 +120,7 @@ def create_record():
         report | {"150": "0", "17": "0-5-x", "14": "0", "151": "2"},
         report | {"150": "F", "17": "0-6-x", "14": "2", "151": "0"},
     ]
+    record["reports"] += [item | {"client": "drop-copy"} for item in record["reports"]]
     empty = dict.fromkeys(
         ("partition", "balance", "exposure", "filled_exposure", "open_orders"), "0"
     )
@@ -171,6 +172,10 @@ def find_trade_report(record):
 
 # Each entry has the expected kind of violation, and the function that plants the error.
 PLANTED_ERRORS = [
+    (
+        "P7 row is from its attempt",
+        lambda record: find_deposits(record)[0][0].update(start_time=2e9),
+    ),
     ("P1 answer has its row", lambda record: record["audit"].remove(find_deposits(record)[0][1])),
     (
         "P1 answer has its row",

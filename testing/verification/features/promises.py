@@ -3,6 +3,7 @@
 import collections
 import csv
 import json
+import math
 from datetime import datetime
 from decimal import Decimal
 
@@ -10,16 +11,18 @@ from digests import check_digests
 from record_files import Violation
 
 from features.model import VENUE_EVENTS, Model, parse_amount, parse_millionths
-from features.workload import ACCOUNTS, FIX_SENDERS, NUMBERED_ACCOUNT_COUNT
+from features.workload import ACCOUNTS, DROP_COPY_SENDER, FIX_SENDERS, NUMBERED_ACCOUNT_COUNT
 
-# The error that is permitted between a row's time and a client's, which read the same clock.
+# How far a row's time may follow the end of its attempt, although both are of one clock.
 CLOCK_TOLERANCE_SECONDS = 0.02
+# How far it may precede the arrival of its request: the leader stamps a batch at its start.
+MAX_TIME_LEAD_SECONDS = 1
 PENDING_EXPIRY_SECONDS = 30
 KEPT_DATE_COUNT = 2
 LIST_NAMES = "attempts readings reports feed audit status commands bench incidents".split()
 VALUE_NAMES = "type order_id order_day order_type time_in_force account_type account_status".split()
 UNRECORDED_REASONS = ("id_conflict", "day_expired", "order_day_required")
-TRADE_EXEC_TYPES = {"fill": "F", "bust": "H"}
+Change = collections.namedtuple("Change", "client filled_quantity open_quantity")
 
 
 def read_lines(path):
@@ -38,6 +41,12 @@ def read_record(directory):
 
 def get_position(row):
     return row["partition"], row["sequence"]
+
+
+def parse_exec_id(report):
+    """Returns the position of the report's row, or None for a pending or status report."""
+    parts = report.get("17", "").split("-")
+    return (int(parts[0]), int(parts[1])) if len(parts) in (3, 4) and report["150"] != "I" else None
 
 
 def get_key(request):
@@ -119,7 +128,7 @@ class Checker:
         self.attempts = collections.defaultdict(list)
         for attempt in record["attempts"]:
             self.attempts[get_key(attempt["request"])].append(attempt)
-        # By (partition, sequence, order ID): the order's client, and its CumQty and LeavesQty.
+        # By (partition, sequence, order ID).
         self.changes = {}
 
     def expect(self, condition, kind, *details):
@@ -130,12 +139,15 @@ class Checker:
     def check_record(self):
         exported = sorted(row["account"] for row in self.record["accounts"])
         self.expect(exported in ([], sorted(ACCOUNTS)), "exported accounts", exported)
+        self.bound_log_times()
         for partition in self.partitions:
             self.check_partition(partition)
         self.check_answers()
         self.check_senders()
         self.check_order()
         self.check_reports()
+        for _, _, client in (*FIX_SENDERS, DROP_COPY_SENDER):
+            self.check_changes(client)
         self.check_feed()
         causes = {row.get("cause") for row in self.rows.values()}
         for command in self.record["commands"]:
@@ -147,6 +159,18 @@ class Checker:
         except Violation as violation:
             self.violations.append(str(violation))
         return self.violations
+
+    def bound_log_times(self):
+        """Sets each row's `logged_by_time`: by then, a client had received it or a later row."""
+        receipts = [(parse_exec_id(item), item["time"]) for item in self.record["reports"]]
+        for attempt in self.record["attempts"]:
+            if (attempt["answer"] or {}).get("outcome") in ("accepted", "rejected"):
+                receipts.append((get_position(attempt["answer"]), attempt["end_time"]))
+        first_times = dict(sorted(receipts, key=lambda receipt: -receipt[1]))
+        bounds = collections.defaultdict(lambda: math.inf)
+        for position, row in sorted(self.rows.items(), reverse=True):
+            times = first_times.get(position, math.inf), float(row["time"]) + MAX_TIME_LEAD_SECONDS
+            row["logged_by_time"] = bounds[position[0]] = min(bounds[position[0]], *times)
 
     def list_history(self, partition):
         """Returns the partition's rows, after those that it has inherited in a split."""
@@ -168,7 +192,7 @@ class Checker:
         readings.sort(key=lambda reading: -reading["start_time"])
         open_readings = []
         for row in self.list_history(partition):
-            while readings and readings[-1]["start_time"] - CLOCK_TOLERANCE_SECONDS < row["time"]:
+            while readings and readings[-1]["start_time"] < row["logged_by_time"]:
                 open_readings.append(readings.pop())
             open_readings = [
                 item for item in open_readings if not self.resolve_reading(model, item, row)
@@ -183,7 +207,8 @@ class Checker:
                 self.check_decision(model, row, originals, days, current_day)
             for order in model.changes:
                 leaves = order.get_open_quantity(order.version) * order.is_open
-                self.changes[*get_position(row), order.row["id"]] = order.row, order.filled, leaves
+                change = Change(order.row.get("client"), order.filled, leaves)
+                self.changes[(*get_position(row), order.row["id"])] = change
         for reading in open_readings + readings:
             self.resolve_reading(model, reading, None)
         for row in self.record["accounts"]:
@@ -274,10 +299,8 @@ class Checker:
                 is_first = (
                     position not in executed_positions and row["gateway"] == attempt["gateway"]
                 )
-                start, end = attempt["start_time"], attempt["end_time"]
-                is_timely = (
-                    start - CLOCK_TOLERANCE_SECONDS < row["time"] < end + CLOCK_TOLERANCE_SECONDS
-                )
+                is_timely = attempt["start_time"] < row["logged_by_time"]
+                is_timely &= row["time"] < attempt["end_time"] + CLOCK_TOLERANCE_SECONDS
                 self.expect(is_first and is_timely, "P7 row is from its attempt", attempt, row)
                 executed_positions.add(position)
 
@@ -313,7 +336,7 @@ class Checker:
             row = first_rows.get(key)
             if attempt["interface"] == "http" or not row:
                 continue
-            limit = float(row["time"]) + CLOCK_TOLERANCE_SECONDS
+            limit = row["logged_by_time"]
             if [item for item in self.attempts[key] if item["start_time"] < limit] == [attempt]:
                 stream = attempt["interface"], attempt["gateway"], row["partition"]
                 self.expect(
@@ -322,73 +345,63 @@ class Checker:
                 last_sequences[stream] = row["sequence"]
 
     def check_reports(self):
-        """Each FIX request needs a final report, and each change of an order exactly one."""
-        answer_times, change_counts, last_sequences = {}, {}, {}
-        order_ids = {change[:2]: change[2] for change in self.changes}
-        rows_by_id = collections.defaultdict(list)
+        """Each FIX request needs a final report, and each stated decision its row."""
+        answer_times, rows_by_id = {}, collections.defaultdict(list)
         for row in self.rows.values():
             rows_by_id[row.get("id")].append(row)
         for report in self.record["reports"]:
-            client, exec_type = report["client"], report.get("150")
-            self.counts[f"FIX message {report['35']} {exec_type or ''}"] += 1
-            self.expect(report["35"] not in "35B", "FIX session", report)
-            if not report.get("58", "").startswith(("refused:", "unknown:")) or report["35"] == "j":
-                answer_times[client, report.get("11", report.get("379"))] = report["time"]
-            if report["35"] == "r":
+            message_type, exec_type, text = report["35"], report.get("150"), report.get("58", "")
+            request_id = report.get("11", report.get("379"))
+            self.counts[f"FIX message {message_type} {exec_type or ''}"] += 1
+            self.expect(message_type not in ("3", "5", "B"), "FIX session", report)
+            if message_type == "j" or not text.startswith(("refused:", "unknown:")):
+                answer_times[report["client"], request_id] = report["time"]
+            if message_type == "r":
+                outcomes = {row["outcome"] for row in rows_by_id[request_id]}
                 outcome = "rejected" if report["531"] == "0" else "accepted"
-                self.expect(
-                    any(row["outcome"] == outcome for row in rows_by_id[report["11"]]),
-                    "FIX mass cancel",
-                    report,
-                )
-            if report["35"] == "9":
+                self.expect(outcome in outcomes, "FIX mass cancel", report)
+            elif message_type == "9":
                 # The venue's rejection of a pending request has this message too.
-                reasons = {row["reason"] for row in rows_by_id[report["11"]]}
-                self.expect(
-                    reasons & {report["58"], "pending"}, "FIX cancel reject", report, reasons
-                )
-            parts = report.get("17", "").split("-")
-            if len(parts) not in (3, 4) or exec_type == "I":
-                continue
-            row = self.rows.get(position := (int(parts[0]), int(parts[1])))
-            self.expect(row, "P1 report has its row", report)
-            if row and row.get("id") == report["11"]:
-                is_equal = (exec_type == "8") == (row["outcome"] == "rejected")
-                is_equal &= exec_type != "8" or report.get("58", "").startswith(row["reason"])
-                self.expect(is_equal, "FIX decision", report, row)
-            order_id = report["37"].replace("/", "-", 2).split("-", 2)[-1]
-            change = *position, order_ids.get(position) if order_id == "NONE" else order_id
-            if change in self.changes and self.changes[change][0].get("client") == client:
-                quantities = tuple(parse_millionths(report.get(tag, -1)) for tag in ("14", "151"))
-                is_new = report.get("97") != "Y"
-                change_counts[change] = change_counts.get(change, 0) + is_new
-                if is_new:
-                    self.expect(
-                        quantities == self.changes[change][1:],
-                        "FIX quantities",
-                        report,
-                        self.changes[change],
-                    )
-                    self.expect(
-                        position[1] >= last_sequences.get(change[2], 0),
-                        "FIX order of reports",
-                        report,
-                    )
-                    last_sequences[change[2]] = position[1]
-        for change, (order_row, _, _) in self.changes.items():
-            if order_row.get("client") in [sender[2] for sender in FIX_SENDERS]:
-                count = change_counts.get(change)
-                self.expect(
-                    count in (0, 1),
-                    "FIX change is reported once",
-                    count,
-                    self.rows[change[:2]],
-                    order_row,
-                )
+                reasons = {row["reason"] for row in rows_by_id[request_id]}
+                self.expect(reasons & {text, "pending"}, "FIX cancel reject", report, reasons)
+            elif position := parse_exec_id(report):
+                row = self.rows.get(position)
+                self.expect(row, "P1 report has its row", report)
+                if row and row.get("id") == request_id:
+                    is_equal = (exec_type == "8") == (row["outcome"] == "rejected")
+                    is_equal &= exec_type != "8" or text.startswith(row["reason"])
+                    self.expect(is_equal, "FIX decision", report, row)
         for attempt in self.record["attempts"]:
             if attempt["interface"] == "fix":
                 answer_time = answer_times.get((attempt["client"], attempt["request"]["id"]), 0)
                 self.expect(answer_time > attempt["start_time"], "FIX request is answered", attempt)
+
+    def check_changes(self, client):
+        """Each change of an order that `client` follows needs one report, besides PossResends."""
+        changes = {
+            key: change
+            for key, change in self.changes.items()
+            if client in (change.client, DROP_COPY_SENDER[2])
+        }
+        order_ids = {key[:2]: key[2] for key in self.changes}
+        report_counts, last_sequences = {}, {}
+        for report in self.record["reports"]:
+            if report["client"] != client or not (position := parse_exec_id(report)):
+                continue
+            order_id = report["37"].replace("/", "-", 2).split("-", 2)[-1]
+            order_id = order_ids.get(position) if order_id == "NONE" else order_id
+            key, is_new = (*position, order_id), report.get("97") != "Y"
+            report_counts[key] = report_counts.get(key, 0) + is_new
+            if is_new and key in changes:
+                quantities = [parse_millionths(report.get(tag, -1)) for tag in ("14", "151")]
+                is_equal = Change(changes[key].client, *quantities) == changes[key]
+                self.expect(is_equal, "FIX quantities", report, changes[key])
+                is_ordered = position[1] >= last_sequences.get(order_id, 0)
+                self.expect(is_ordered, "FIX order of reports", report)
+                last_sequences[order_id] = position[1]
+        for key in changes:
+            details = client, key, report_counts.get(key), self.rows[key[:2]]
+            self.expect(report_counts.get(key) in (0, 1), "FIX change is reported once", *details)
 
     def check_feed(self):
         """The feed must have the audit's rows once each, and those of an account in order."""

@@ -81,6 +81,11 @@ class Recorder:
         for _, _, name in workload.FIX_SENDERS:
             output = client_machine.run_command("add-client", name, "--accounts=*", *permissions)
             self.passwords[name] = output.strip()
+        name, accounts = workload.DROP_COPY_SENDER[2], ",".join(workload.ACCOUNTS)
+        output = client_machine.run_command(
+            "add-client", name, "--drop-copy", "--accounts", accounts
+        )
+        self.passwords[name] = output.strip()
         for gateway in GATEWAY_IDS:
             self.start_gateway(gateway)
         self.site.wait_until_active()
@@ -142,7 +147,7 @@ class Recorder:
             sender: clients.FixClient(
                 self.record, sender, self.passwords[sender[2]], dict(zip(dates, times))
             )
-            for sender in workload.FIX_SENDERS
+            for sender in (*workload.FIX_SENDERS, workload.DROP_COPY_SENDER)
         }
         generator = workload.Workload(
             self.options.seed, dates, self.boundary_time - time.time() - 2

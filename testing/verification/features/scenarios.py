@@ -206,6 +206,10 @@ def run_rotations(recorder):
         process = start_until_logged(recorder, machine, ["rotate-keys"], "activate generation")
         time.sleep(recorder.rng.choice([0, 0, 0.3, 2.9]))
         inject_fault(recorder, leader)
+        # A command does not fetch its new key, and its old one would delay the retirement.
+        key_path = recorder.client_machine.directory / "keys/operator.key"
+        shutil.copy(machine.directory / "keys/operator.key", key_path.with_suffix(".new"))
+        key_path.with_suffix(".new").replace(key_path)
         finish_command(recorder, machine, ["rotate-keys"], process)
         site.wait_until_active()
         keys = {(server.directory / "keys/node.key").read_bytes() for server in site.servers}

@@ -29,6 +29,7 @@ TYPE_WEIGHTS = {
 LIBRARY_SENDERS = [("library", 15, None), ("library", 16, None)]
 HTTP_SENDERS = [("http", 17, "desk-a"), ("http", 18, "desk-a")]
 FIX_SENDERS = [("fix", 17, "desk-a"), ("fix", 18, "desk-b")]
+DROP_COPY_SENDER = ("fix", 18, "drop-copy")
 REQUESTS_PER_SECOND = 1500
 
 

@@ -90,7 +90,7 @@ class FixOrderStatusTest {
   @Test
   void aStatusReportRepeatsTheOrdStatusReqId() {
     connection.sendMessage('H', 2, "1=1|11=A|55=IBM|54=1|790=S-1");
-    pipeline.answerStatusQuery(createOpenOrder(3, TODAY));
+    pipeline.answerStatusQuery(OrderStatus.CANCELLED, Reason.OK);
     connection.expectMessage("150=I", "790=S-1");
   }
 

@@ -24,6 +24,9 @@ final class WindowController {
    */
   static final int SHARED_ALLOWANCE = 8192;
 
+  /** Replaces {@link #SHARED_ALLOWANCE} in a surge. Two sessions need it to fill the stages. */
+  static final int SURGE_SHARED_ALLOWANCE = 1024;
+
   /** Exceeds the share that the shared allowance leaves a session beside a second busy one. */
   private static final double MIN_SOLE_SESSION_SHARE = 0.97;
 
@@ -57,7 +60,7 @@ final class WindowController {
     urgentAllowance = Math.min(requestCount / URGENT_BACKLOG_DIVISOR, MAX_URGENT_ALLOWANCE);
   }
 
-  /** A surging session gives up its part of the shared allowance, unless it is nearly alone. */
+  /** A surging session gets a smaller limit, unless it is nearly alone. */
   void setSurging(boolean isSurging) {
     this.isSurging = isSurging;
   }
@@ -75,21 +78,23 @@ final class WindowController {
   /** Takes the round trip of a request that was the last of {@code unansweredCount} when sent. */
   void recordReply(long unansweredCount, long roundTripNs) {
     minRoundTripNs = Math.min(minRoundTripNs, roundTripNs);
+    double share = confirmedSum / Math.max(1, decidedSum);
+    boolean isThrottled = isSurging && share < MIN_SOLE_SESSION_SHARE;
+    int sharedPart = (int) (share * (isThrottled ? SURGE_SHARED_ALLOWANCE : SHARED_ALLOWANCE));
     // The minimum covers the distances, and the commit delay the present state of disks and cores.
-    long baseDelayNs = Math.min(minRoundTripNs + commitDelayNs, 2 * roundTripNs);
+    // A surge itself raises the commit delay, which would then enlarge the limit.
+    long coveredNs =
+        isThrottled
+            ? minRoundTripNs
+            : Math.min(minRoundTripNs + commitDelayNs, 2 * roundTripNs) + ALLOWANCE_NS;
     long sample =
-        getAllowance() + unansweredCount * (baseDelayNs + ALLOWANCE_NS) / Math.max(1, roundTripNs);
+        MIN_ALLOWANCE
+            + Math.max(sharedPart, urgentAllowance)
+            + unansweredCount * coveredNs / Math.max(1, roundTripNs);
     limit += (Math.min(sample, Limits.SESSION_WINDOW) - limit) / SMOOTHING_DIVISOR;
   }
 
   int getLimit() {
     return (int) limit;
-  }
-
-  private int getAllowance() {
-    double share = confirmedSum / Math.max(1, decidedSum);
-    int sharedPart =
-        isSurging && share < MIN_SOLE_SESSION_SHARE ? 0 : (int) (share * SHARED_ALLOWANCE);
-    return MIN_ALLOWANCE + Math.max(sharedPart, urgentAllowance);
   }
 }

@@ -3,6 +3,7 @@ package dev.orderpipe.client;
 import static dev.orderpipe.client.WindowController.ALLOWANCE_NS;
 import static dev.orderpipe.client.WindowController.MIN_ALLOWANCE;
 import static dev.orderpipe.client.WindowController.SHARED_ALLOWANCE;
+import static dev.orderpipe.client.WindowController.SURGE_SHARED_ALLOWANCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -28,14 +29,16 @@ class WindowControllerTest {
   }
 
   @Test
-  void aSurgingSessionQueuesOnlyTheLeastAllowanceBeforeOthers() {
+  void aSurgingSessionQueuesASmallAllowanceWhateverTheCommitDelay() {
     WindowController first = new WindowController();
     WindowController second = new WindowController();
     first.setSurging(true);
     second.setSurging(true);
     second.recordReply(1, 400_000);
+    first.setCommitDelayNs(5_000_000);
     runRounds(400_000, first, second);
-    assertThat(first.getLimit()).isCloseTo(MIN_ALLOWANCE + (400 + 1000) / 2, withinPercentage(5));
+    assertThat(first.getLimit())
+        .isCloseTo(MIN_ALLOWANCE + (400 + SURGE_SHARED_ALLOWANCE) / 2, withinPercentage(5));
   }
 
   @Test

@@ -55,3 +55,48 @@ and the generator's threads touch new memory.
 **After silence,** the first active seconds had 6.4, 6.8 and 4.7 ms on 32 cores: the kernel wakes several polling threads on one core, and takes a tick to spread them.
 Such a second starts with a burst of 1% of its requests, so its p99 is about that burst's latency. With pinned threads, and 21 s of steal, they had 3.9, 5.9 and 4.2 ms,
 but the generator's threads then delayed the nodes 160 times. So nodes that share a large machine with the gateways are not pinned. Silence on servers was not measured.
+
+## The first seconds, and the checkpoints, in 0.4.0
+
+On quiet hosts, the seconds above 3 ms were now the first few, and some of those with a checkpoint. The suspects for the former were growing rings and files. **That was wrong.**
+Samples of all cores showed C2 with 10 CPU seconds in the first 7 s of load on three 4-core Xeon servers, which saturated their background cores. The compilation logs named per-round methods.
+A warm-up of 14 s had decided about 3,000 rounds, and on a busy Xeon 600, while C2 needs 15,000 calls. Its first 10 s go to the interpreter and C1, and its profile is flat.
+
+| One run each, 3 x 4 on a busy Xeon | Private requests | p50 of the first three seconds, ms |
+|---|--:|---|
+| A limit of 14 s | 29,000 | 2.9, 2.0, 2.5, and 2.2 until the ninth |
+| That, with C2 after 2,500 calls, which would also slow restarts | 20,000 | 2.1, 1.5, 1.2 |
+| **A limit of 34 s** | 190,000 | 1.2, 1.0, 0.9 |
+
+A server with a core per node now warms up for 300,000 requests or 40 s. **The price is that `up` takes about 45 s, which is 20 to 25 s longer.** Two more changes were timed only together with it:
+
+- A worker was promoted to the polling threads' cores when it waited for 35% of the time, which the compilers alone caused. The limit is now 80%.
+- The generator's senders get disjoint processors, and warm up with the traffic and the sockets of their run.
+
+| p99 of the first four seconds on quiet EPYC hosts, ms; not in turn | 3 x 4 | 3 x 8 |
+|---|---|---|
+| Before | 5.6, 3.4, 2.9, 2.9 | 2.7, 5.4, 2.8, 2.2 |
+| After, traced | 2.6, 2.0, 1.8, 1.6 | 2.5, 1.9, 1.9, 2.0 |
+| After | 2.9, 2.6, 2.8, 3.3 | 2.1, 2.1, 1.8, 1.6 |
+
+**Checkpoints.** A trace of the block layer gave each request's service time. In two runs of 18 s, 26 of the 28 longest, of 2.3 to 5 ms, came within 0.2 s of a checkpoint's first discards.
+The later steps of a large file took 0.12 ms each, so the cost is per file, and not per byte. One such stall alone left its second at a p99 of 1.7 ms; nine in a row made it 5.1.
+So `GradualDeleter` starts each file after a random delay of up to 1 s, and also takes the log's base file, which all three sequencers replaced at the same moment.
+Reusing files would avoid the discards, but a file's length is unknown when it is opened.
+
+**Scheduling gained nothing.** These options rotated every second, in one checked run per column. A cell is the median second's p50 / p99 in ms, of eight. All variants drifted together by more than they differ.
+
+| Variant | 3 x 4 | 3 x 8 |
+|---|---|---|
+| **As built** | 1.08 / 2.27 | 1.00 / 1.75 |
+| The order replica yields its core to the risk replica after each send | 1.03 / 2.28 | |
+| The order replica at nice 8, and the risk replica with a short slice | 1.06 / 2.38 | |
+| One batch per cycle; on 3 x 4 with the yield | 1.04 / 2.54 | 0.96 / 1.66 |
+| The yield, 256 requests per cycle of the order stage, and the risk stage's whole backlog | 1.04 / 2.41 | |
+| Redundant copies wait for 8 ms instead of 2 | 1.08 / 2.36 | 0.96 / 1.75 |
+| Rounds 350 us apart | 1.06 / 2.71 | 0.95 / 1.78 |
+| Rounds 200 us apart, without pacing | 1.04 / 2.40 | 0.96 / 1.65 |
+
+Not built: moving the risk replica off the shared core during a burst. The pair's rate cannot tell a burst from the catch-up after a disk's stall, where the move would put the replica behind a worker.
+
+**A reconnect** has a floor. At best, in 60 storms at a low rate, a sender took 1.6 ms to rebuild its four gateways, and their first answer came 2.2 ms later, after the address's proof, the status and the session's commit.

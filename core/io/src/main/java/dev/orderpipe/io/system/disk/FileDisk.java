@@ -120,7 +120,11 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public void rename(String sourceName, String targetName) throws IOException {
-    Files.move(resolveName(sourceName), resolveName(targetName), StandardCopyOption.ATOMIC_MOVE);
+    if (deleter == null) {
+      Files.move(resolveName(sourceName), resolveName(targetName), StandardCopyOption.ATOMIC_MOVE);
+    } else {
+      deleter.renameFile(resolveName(sourceName), resolveName(targetName));
+    }
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.orderpipe.io.system.scheduling.DiskAffinity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -68,7 +69,23 @@ final class GradualDeleter implements AutoCloseable {
       Files.deleteIfExists(path);
     } finally {
       if (descriptor >= 0) {
-        submitRelease(descriptor);
+        submitRelease(descriptor, getPath(descriptor).toFile().length());
+      }
+    }
+  }
+
+  /**
+   * Renames {@code source} atomically, and frees a replaced {@code target} later. That file is not
+   * truncated, because a power loss can undo the rename.
+   */
+  void renameFile(Path source, Path target) throws IOException {
+    int descriptor =
+        hasAmpleSpace(target) ? Libc.openDescriptor(target, Libc.O_RDONLY | Libc.O_NONBLOCK) : -1;
+    try {
+      Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      if (descriptor >= 0) {
+        submitRelease(descriptor, /* length= */ 0);
       }
     }
   }
@@ -100,9 +117,14 @@ final class GradualDeleter implements AutoCloseable {
         && FCNTL.call(descriptor, F_SETLEASE, F_UNLCK) == 0;
   }
 
-  private void submitRelease(int descriptor) {
+  /** Returns false if {@code file} does not exist. */
+  private static boolean hasAmpleSpace(Path file) {
+    return file.toFile().getUsableSpace() >= MIN_FREE_BYTES;
+  }
+
+  /** Frees {@code length} bytes in steps, and the rest by closing {@code descriptor}. */
+  private void submitRelease(int descriptor, long length) {
     long deadlineNs = System.nanoTime() + MAX_DELAY_NS;
-    long length = getPath(descriptor).toFile().length();
     pendingBytes.addAndGet(length);
     try {
       executor.execute(() -> releaseFile(descriptor, length, deadlineNs));
@@ -137,7 +159,7 @@ final class GradualDeleter implements AutoCloseable {
 
   private void delayStart(int descriptor, long deadlineNs) {
     long startNs = System.nanoTime();
-    if (getPath(descriptor).toFile().getUsableSpace() >= MIN_FREE_BYTES) {
+    if (hasAmpleSpace(getPath(descriptor))) {
       long maxDelayNs = selectMaxStartDelayNs(executor.getQueue().size() + 1, deadlineNs - startNs);
       startNs += ThreadLocalRandom.current().nextLong(maxDelayNs);
     }

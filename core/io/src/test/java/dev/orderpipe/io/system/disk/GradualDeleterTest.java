@@ -71,6 +71,20 @@ class GradualDeleterTest {
   }
 
   @Test
+  void closesReplacedFileWithoutTruncatingIt() throws Exception {
+    int observer = Libc.openDescriptor(file, O_PATH);
+    try {
+      deleter.renameFile(Files.writeString(directory.resolve("new"), "text"), file);
+
+      assertThat(file).hasContent("text");
+      awaitDescriptorCount(1);
+      assertThat(Files.size(Path.of("/proc/self/fd/" + observer))).isEqualTo(content.length);
+    } finally {
+      Libc.closeDescriptor(observer);
+    }
+  }
+
+  @Test
   void keepsContentForOpenHandle() throws Exception {
     try (InputStream input = Files.newInputStream(file)) {
       deleter.deleteFile(file);

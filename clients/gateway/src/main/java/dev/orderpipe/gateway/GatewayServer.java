@@ -24,6 +24,7 @@ import dev.orderpipe.io.system.SystemEnvironment;
 import dev.orderpipe.io.system.linux.Linux;
 import dev.orderpipe.io.system.scheduling.PollingSettings;
 import dev.orderpipe.io.system.scheduling.ThreadScheduling;
+import dev.orderpipe.io.system.scheduling.Threads;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -101,6 +102,8 @@ public final class GatewayServer implements Closeable {
   public GatewayServer() throws IOException {
     resources.push(environment::close);
     resources.push(diskExecutor::shutdown);
+    // Loads the classes of that call, which would later discard the code of the warm-up.
+    Threads.join(Threads.startDaemon("load-classes", GatewayServer::requestShortTimeSlice));
   }
 
   /** See {@link Gateway#setDataLossHandler}. Call it before {@link #serveClients}. */
@@ -168,10 +171,9 @@ public final class GatewayServer implements Closeable {
               Math.min(coreCount, MAX_IO_THREADS));
       startFix(shared, fix.endpoint, Objects.requireNonNull(fixListener));
     }
-    if (Linux.isAvailable()) {
-      // Every request passes this thread twice, so it must not wait for another's time slice.
-      ThreadScheduling.requestShortTimeSlice(/* threadId= */ 0);
-    }
+    // Every request passes this thread twice, so it must not wait for another's time slice. The
+    // threads that it has started keep the default one.
+    requestShortTimeSlice();
     readyListener.run();
     Agent cycle = new PollingCycle(agents.toArray(Agent[]::new), clock);
     while (dispatcher.findStopCause() == null && !isStopRequested) {
@@ -299,6 +301,12 @@ public final class GatewayServer implements Closeable {
         "connection_overflows_total",
         "Connections that were closed because of that limit.",
         limit::getOverflowCount);
+  }
+
+  private static void requestShortTimeSlice() {
+    if (Linux.isAvailable()) {
+      ThreadScheduling.requestShortTimeSlice(/* threadId= */ 0);
+    }
   }
 
   private static ThreadFactory createThreadFactory(String name) {

@@ -157,6 +157,7 @@ and [bugs](bugs/README.md) follow the decisions.
 
 - [Where the time goes in 0.4.0](where-the-time-goes.md)
 - [The baselines](baseline.md)
+- [The highest rate of one partition](highest-rate.md)
 - [Aeron Cluster as the peer](aeron-peer.md)
 - [The fleet](fleet.md)
 - [The main job on separate machines](separate-machines.md)

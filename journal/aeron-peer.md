@@ -65,3 +65,25 @@ One run of 6 s each after 6 s of load, on 3 x 8 cores of a quiet host, with `--s
 | 1,500 | 400,000 | 86, 146; it decided 390,000/s | 1.18, 2.1 |
 
 Offered 3,000,000/s at 9,000 and 1,500,000/s at 1,500, the warm-up's backlog outlasted the timeout of 3 s, so those runs give no rate. No other configuration was tried this time.
+
+## Its highest rate
+
+Single runs of 3 or 4 s after 3 s of load, on 3 x 8. All have the options of this command, which is the fastest at an MTU of 9,000. At 1,500, add `DATAGRAM_BYTES=32768`.
+
+    MTU=9000 AERON_JAVA_OPTIONS=-Daeron.network.publication.max.messages.per.send=64 \
+      benchmarks/run-aeron-lan 3 8 2000000 10 --sessions 1 --driver-threading DEDICATED --idle spin
+
+| MTU | Datagram bytes | Further options | Offered/s | Decided/s | p50, p99 (ms) | Host |
+|--:|--:|---|--:|--:|---|---|
+| 9,000 | 8,960 | | 2,000,000 | 2,000,000 | 1.8, 7.4 | Quiet |
+| | 32,768 | | 2,400,000 | 1,760,000 | | Quiet |
+| | 8,960 | | 2,600,000 | 1,440,000 | | Contended |
+| | 8,960 | `--ingress-window 2m --archive-threading DEDICATED` | 2,600,000 | 1,430,000 | | Contended |
+| | 8,960 | The same | 800,000 | 800,000 | 1.2, 5.1 | Quiet |
+| 1,500 | 1,472 | | 600,000 | 320,000 | | Partly contended |
+| | 1,472 | The window and thread above | 600,000 | 330,000 | | Partly contended |
+| | 1,472 | Those, and the default number of messages per send | 400,000 | 360,000 | | Partly contended |
+| | 8,192 | | 800,000 | 730,000 | | Quiet |
+| | 32,768 | | 1,200,000 | 830,000 | | Quiet |
+
+At 1,500, datagrams that the kernel fragments more than double its rate, because it has no segmentation offload. One lost fragment then loses the whole datagram, which this network does not show.

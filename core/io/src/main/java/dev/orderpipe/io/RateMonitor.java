@@ -1,8 +1,8 @@
 package dev.orderpipe.io;
 
 /**
- * Detects a high request rate. The nodes of a partition see the same stream, so all detect it
- * together.
+ * Detects that a count grows at a high rate. The nodes of a partition see the same sequence
+ * numbers, so all detect a high request rate together.
  */
 public final class RateMonitor {
   static final long SAMPLE_INTERVAL_NS = 200_000_000;
@@ -11,26 +11,26 @@ public final class RateMonitor {
   private static final double NS_PER_SECOND = 1e9;
 
   private final long minHighRate;
-  private long sampledSequence = Long.MAX_VALUE;
+  private long sampledCount = Long.MAX_VALUE;
   private long sampleNs;
   private long highRateEndNs = Long.MIN_VALUE;
 
-  /** {@code minHighRate} is in requests per second. */
+  /** {@code minHighRate} is the increase per second. */
   public RateMonitor(long minHighRate) {
     this.minHighRate = minHighRate;
   }
 
   /**
-   * Takes the sequence number that this node has reached. Returns whether the rate was high in a
-   * sample of the last {@link #HOLD_NS}.
+   * Takes the current count. Returns whether the rate was high in a sample of the last {@link
+   * #HOLD_NS}.
    */
-  public boolean pollHighRate(long sequence, long nowNs) {
+  public boolean pollHighRate(long count, long nowNs) {
     long elapsedNs = nowNs - sampleNs;
     if (elapsedNs >= SAMPLE_INTERVAL_NS) {
-      if (sequence - sampledSequence >= minHighRate * (elapsedNs / NS_PER_SECOND)) {
+      if (count - sampledCount >= minHighRate * (elapsedNs / NS_PER_SECOND)) {
         highRateEndNs = nowNs + HOLD_NS;
       }
-      sampledSequence = sequence;
+      sampledCount = count;
       sampleNs = nowNs;
     }
     return nowNs < highRateEndNs;

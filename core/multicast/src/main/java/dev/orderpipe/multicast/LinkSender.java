@@ -4,6 +4,7 @@ import dev.orderpipe.io.Agent;
 import dev.orderpipe.io.Clock;
 import dev.orderpipe.io.Environment;
 import dev.orderpipe.io.Invariants;
+import dev.orderpipe.io.RateMonitor;
 import dev.orderpipe.multicast.codec.BatchEncoder;
 import dev.orderpipe.multicast.codec.MarksEncoder;
 import dev.orderpipe.multicast.codec.NakDecoder;
@@ -31,6 +32,12 @@ public final class LinkSender implements Agent, MessageHandler {
   private static final long LONG_MARKS_DEFERRAL_NS = 10_000_000;
   private static final long RING_RELEASE_DELAY_NS = 30_000_000_000L;
 
+  /**
+   * From this rate on a round fills half a packet, so deferring a copy saves no packet. Immediate
+   * copies are encrypted once for all receivers. See journal/highest-rate.md.
+   */
+  static final long MIN_UNDEFERRED_BYTES_PER_SECOND = 55_000_000;
+
   /** A third of the time that a {@link RingSizer} covers, so that a repair outruns the stream. */
   private static final int RING_REPAIR_SECONDS = 2;
 
@@ -46,6 +53,7 @@ public final class LinkSender implements Agent, MessageHandler {
   private final long[] sentIndexes = new long[NodeId.GROUP_SIZE];
 
   private final boolean[] isEjectedByReplica = new boolean[NodeId.GROUP_SIZE];
+  private final RateMonitor rateMonitor = new RateMonitor(MIN_UNDEFERRED_BYTES_PER_SECOND);
   private final Role receiverRole;
   private final LinkSettings settings;
   private final Transport transport;
@@ -61,6 +69,7 @@ public final class LinkSender implements Agent, MessageHandler {
   private long highestIndex;
   private long highestDigest;
   private long stableCheckpointIndex;
+  private long publishedBytes;
   private boolean hasChanged;
   private long lastChangeNs;
   private long announcedUpstreamIndex;
@@ -125,6 +134,7 @@ public final class LinkSender implements Agent, MessageHandler {
     ring.putEvictingOldest(index, message, 0, batch.limit() + length);
     highestIndex = index;
     highestDigest = digest;
+    publishedBytes += length;
     hasChanged = true;
   }
 
@@ -257,17 +267,19 @@ public final class LinkSender implements Agent, MessageHandler {
   private void scheduleCopies(long nowNs) {
     hasChanged = false;
     lastChangeNs = nowNs;
+    boolean hasHighRate = rateMonitor.pollHighRate(publishedBytes, nowNs);
     for (int replicaIndex = 0; replicaIndex < NodeId.GROUP_SIZE; replicaIndex++) {
-      schedules[replicaIndex].recordChange(getMaxDeferralNs(getMode(replicaIndex, nowNs)), nowNs);
+      schedules[replicaIndex].recordChange(
+          getMaxDeferralNs(getMode(replicaIndex, nowNs), hasHighRate), nowNs);
     }
   }
 
   /** Where a wake-up filter is enabled, rounds are further apart than a batch may be deferred. */
-  private long getMaxDeferralNs(CopyMode mode) {
+  private long getMaxDeferralNs(CopyMode mode, boolean hasHighRate) {
     boolean hasLongRounds = transport.getWakeUpFilter().isEnabled();
     return switch (mode) {
       case IMMEDIATE -> 0;
-      case DEFERRED -> hasLongRounds ? 0 : MAX_DEFERRAL_NS;
+      case DEFERRED -> hasLongRounds || hasHighRate ? 0 : MAX_DEFERRAL_NS;
       case MARKS_ONLY -> hasLongRounds ? LONG_MARKS_DEFERRAL_NS : MAX_DEFERRAL_NS;
     };
   }

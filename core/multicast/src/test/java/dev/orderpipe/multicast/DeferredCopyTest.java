@@ -82,6 +82,20 @@ class DeferredCopyTest {
   }
 
   @Test
+  void sendsRemoteCopiesAtOnceOnlyWhileTheRateIsHigh() {
+    int bytesPerMs = (int) (LinkSender.MIN_UNDEFERRED_BYTES_PER_SECOND / 1000);
+    for (int i = 0; i < 4 * 210; i++) {
+      pipeline.order.forEach(node -> node.publishBatch(0, bytesPerMs / 4 + 100));
+      pipeline.simulation.runFor(Duration.ofMillis(1).dividedBy(4));
+    }
+    pipeline.simulation.runFor(DEFERRAL.multipliedBy(2));
+    assertThat(countReceiversOfNextBatch()).isEqualTo(3);
+
+    pipeline.runUntilIdle();
+    assertThat(countReceiversOfNextBatch()).isOne();
+  }
+
+  @Test
   void receiverWithoutSourceGetsImmediateCopiesUntilItsSourceReturns() {
     pipeline.network.isolate("order-1");
     pipeline.publishBatches(100);
@@ -169,6 +183,14 @@ class DeferredCopyTest {
     return IntStream.range(0, senders.size())
         .mapToObj(i -> transport.getReceivedCount(senders.get(i)) - initialCounts.get(i))
         .toList();
+  }
+
+  /** Publishes a batch, and counts those that get the first order replica's copy undeferred. */
+  private long countReceiversOfNextBatch() {
+    pipeline.publishBatches(1, TWO_HOPS);
+    return pipeline.risk.stream()
+        .filter(node -> node.receiver.getMatchedMark(0) == order.sender.getHighestIndex())
+        .count();
   }
 
   private long countSubscriptions() {

@@ -53,7 +53,11 @@ final class TestNode implements Agent {
   /** Publishes a batch whose payload depends only on its index and {@code variant}. */
   void publishBatch(int variant) {
     SplittableRandom random = new SplittableRandom(outputDigests.size());
-    Buffer payload = new Buffer(random.nextInt(1, Limits.getMaxPayloadBytes(1472) + 1));
+    publishBatch(variant, random.nextInt(1, Limits.getMaxPayloadBytes(1472) + 1));
+  }
+
+  void publishBatch(int variant, int length) {
+    Buffer payload = new Buffer(length);
     payload.putByte(0, (byte) variant);
     publishPayload(0, payload, 0, payload.capacity());
     process.wakeUp();

@@ -110,7 +110,9 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     AtomicLong failedSends = metrics.register("socket_failed_sends_total");
     poller =
         usesNativeCalls && selector == null
-            ? new LinuxPoller(failedSends)
+            ? new LinuxPoller(
+                failedSends,
+                spinsForDisk ? createWorker("datagram-sender", Priority.LATENCY_CRITICAL) : null)
             : new NioPoller(selector == null ? Selector.open() : selector, failedSends);
     network = new SystemNetwork(poller, metrics);
     uringWriters = new UringWriterFactory(spinsForDisk, allowsSpinning);

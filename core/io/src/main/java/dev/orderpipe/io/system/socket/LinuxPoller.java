@@ -1,5 +1,6 @@
 package dev.orderpipe.io.system.socket;
 
+import dev.orderpipe.io.Worker;
 import dev.orderpipe.io.system.linux.Libc;
 import dev.orderpipe.io.system.linux.NativeStruct;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
 
 /** Waits in {@code ppoll}, whose timeout is in nanoseconds, and is woken through an eventfd. */
 public final class LinuxPoller implements Poller {
@@ -22,6 +24,7 @@ public final class LinuxPoller implements Poller {
   private final NativeStruct eventCount = new NativeStruct(Long.BYTES);
   private final int eventDescriptor;
   private final AtomicLong failedSends;
+  private final @Nullable Worker sendWorker;
 
   /** Held for writing from {@link #close} on, so no wake-up writes to a reused descriptor. */
   private final StampedLock closeLock = new StampedLock();
@@ -29,7 +32,9 @@ public final class LinuxPoller implements Poller {
   /** One entry per descriptor of a socket, then the eventfd's. */
   private NativeStruct pollEntries = new NativeStruct(POLLFD_BYTES);
 
-  public LinuxPoller(AtomicLong failedSends) throws IOException {
+  /** {@code sendWorker}, if any, makes the system calls of sockets that send at a high rate. */
+  public LinuxPoller(AtomicLong failedSends, @Nullable Worker sendWorker) throws IOException {
+    this.sendWorker = sendWorker;
     this.failedSends = failedSends;
     eventDescriptor = Libc.EVENTFD.callChecked(0, Libc.O_NONBLOCK | Libc.O_CLOEXEC);
   }
@@ -41,7 +46,7 @@ public final class LinuxPoller implements Poller {
 
   @Override
   public Socket openSocket(InetSocketAddress address) throws IOException {
-    LinuxSocket socket = new LinuxSocket(address, failedSends);
+    LinuxSocket socket = new LinuxSocket(address, failedSends, sendWorker);
     sockets.add(socket);
     pollEntries =
         new NativeStruct((sockets.size() * LinuxSocket.MAX_DESCRIPTORS + 1) * POLLFD_BYTES);

@@ -4,6 +4,7 @@ import static dev.orderpipe.io.system.socket.SocketAddressCodec.AF_INET;
 import static dev.orderpipe.io.system.socket.SocketAddressCodec.AF_INET6;
 
 import dev.orderpipe.io.Invariants;
+import dev.orderpipe.io.Worker;
 import dev.orderpipe.io.system.linux.Libc;
 import dev.orderpipe.io.system.linux.NativeStruct;
 import java.io.Closeable;
@@ -14,8 +15,11 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,6 +79,7 @@ final class LinuxSocket implements Poller.Socket {
   private final List<Descriptor> connectedDescriptors = new ArrayList<>();
 
   private final ArrayDeque<Descriptor> readableDescriptors = new ArrayDeque<>();
+  private final SendQueue sendQueue;
   private final int descriptor;
   private final int family;
   private final SocketAddressCodec addressCodec;
@@ -85,7 +90,8 @@ final class LinuxSocket implements Poller.Socket {
   private int oldestSendBuffer;
   private boolean isClosed;
 
-  LinuxSocket(InetSocketAddress address, AtomicLong failedSends) throws IOException {
+  LinuxSocket(InetSocketAddress address, AtomicLong failedSends, @Nullable Worker sendWorker)
+      throws IOException {
     // A wildcard socket reaches both families, unless the kernel lacks IPv6.
     boolean prefersIpv6 =
         address.getAddress() instanceof Inet6Address || address.getAddress().isAnyLocalAddress();
@@ -99,11 +105,12 @@ final class LinuxSocket implements Poller.Socket {
     OffloadRoutes offloadRoutes =
         new OffloadRoutes(
             trySetOption(SocketMessage.SOL_UDP, SocketMessage.UDP_SEGMENT, 0), System::nanoTime);
-    for (int i = 0; i < SEND_BUFFER_COUNT; i++) {
-      sendBuffers[i] =
-          new SegmentBuffer(
-              descriptor, this::selectSpareDescriptor, addressCodec, offloadRoutes, failedSends);
-    }
+    Supplier<SegmentBuffer> bufferFactory =
+        () ->
+            new SegmentBuffer(
+                descriptor, this::selectSpareDescriptor, addressCodec, offloadRoutes, failedSends);
+    Arrays.setAll(sendBuffers, _ -> bufferFactory.get());
+    sendQueue = new SendQueue(bufferFactory, sendWorker, System::nanoTime);
     localAddress = bind(address);
   }
 
@@ -259,20 +266,29 @@ final class LinuxSocket implements Poller.Socket {
   @Override
   public void send(InetSocketAddress target, byte[] data, int offset, int length) {
     if (!isClosed) {
-      selectSendBuffer(target).append(target, data, offset, length);
+      int index = selectSendBuffer(target);
+      if (!sendBuffers[index].canAppend(target, length)) {
+        flushSendBuffer(index);
+      }
+      sendBuffers[index].append(target, data, offset, length);
     }
   }
 
   @Override
   public void flush() {
     for (int i = 0; i < SEND_BUFFER_COUNT; i++) {
-      sendBuffers[(oldestSendBuffer + i) % SEND_BUFFER_COUNT].flush();
+      flushSendBuffer((oldestSendBuffer + i) % SEND_BUFFER_COUNT);
     }
+  }
+
+  private void flushSendBuffer(int index) {
+    sendBuffers[index] = sendQueue.sendBuffer(sendBuffers[index]);
   }
 
   @Override
   public void close() {
     if (!isClosed) {
+      sendQueue.close();
       flush();
       isClosed = true;
       readableDescriptors.clear();
@@ -294,13 +310,14 @@ final class LinuxSocket implements Poller.Socket {
     return count;
   }
 
-  private SegmentBuffer selectSendBuffer(InetSocketAddress target) {
-    for (SegmentBuffer buffer : sendBuffers) {
-      if (buffer.hasTarget(target)) {
-        return buffer;
+  /** Returns an index into {@code sendBuffers}. */
+  private int selectSendBuffer(InetSocketAddress target) {
+    for (int i = 0; i < SEND_BUFFER_COUNT; i++) {
+      if (sendBuffers[i].hasTarget(target)) {
+        return i;
       }
     }
-    SegmentBuffer oldest = sendBuffers[oldestSendBuffer];
+    int oldest = oldestSendBuffer;
     oldestSendBuffer = (oldestSendBuffer + 1) % SEND_BUFFER_COUNT;
     return oldest;
   }

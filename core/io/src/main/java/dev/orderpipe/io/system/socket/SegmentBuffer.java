@@ -1,6 +1,7 @@
 package dev.orderpipe.io.system.socket;
 
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -42,11 +43,29 @@ final class SegmentBuffer {
     return address.equals(target);
   }
 
-  /** Sends the earlier datagrams first if this one cannot join them. */
+  int getLength() {
+    return totalLength;
+  }
+
+  boolean isEmpty() {
+    return target == null;
+  }
+
+  /** Returns whether a datagram of {@code length} can join those in this buffer. */
+  boolean canAppend(InetSocketAddress address, int length) {
+    return hasTarget(address)
+        && usesOffload
+        && length > 0
+        && length <= segmentLength
+        && totalLength % segmentLength == 0
+        && totalLength + length <= Math.min(MAX_BYTES, MAX_SEGMENTS * segmentLength);
+  }
+
+  /** Requires {@link #isEmpty} or {@link #canAppend}. */
   void append(InetSocketAddress address, byte[] data, int offset, int length) {
-    if (!hasTarget(address) || !canAppend(length)) {
-      flush();
+    if (isEmpty()) {
       target = address;
+      addressCodec.writeAddress(address, message.getAddress());
       usesOffload = offloadRoutes.allowsOffload(address);
       segmentLength = length;
     }
@@ -54,16 +73,25 @@ final class SegmentBuffer {
     totalLength += length;
   }
 
+  /** Sends the datagrams, of which there must be one, and empties this buffer. */
   void flush() {
-    if (target == null) {
-      return;
-    }
-    addressCodec.writeAddress(target, message.getAddress());
-    if (!sendTogether(descriptor)) {
+    finishSend(trySend());
+  }
+
+  /**
+   * The first half of {@link #flush}. It uses no state of the socket, so any thread may call it.
+   */
+  boolean trySend() {
+    return sendTogether(descriptor);
+  }
+
+  /** The second half, which repeats a failed send. {@code isSent} is the result of the first. */
+  void finishSend(boolean isSent) {
+    if (!isSent) {
       int spareDescriptor = spareDescriptors.getAsInt();
       if (spareDescriptor < 0) {
         if (sendSeparately(descriptor)) {
-          offloadRoutes.recordFailure(target);
+          offloadRoutes.recordFailure(Objects.requireNonNull(target));
         }
       } else if (!sendTogether(spareDescriptor)) {
         sendSeparately(spareDescriptor);
@@ -93,13 +121,5 @@ final class SegmentBuffer {
       offset += segmentLength;
     } while (offset < totalLength);
     return isComplete;
-  }
-
-  private boolean canAppend(int length) {
-    return usesOffload
-        && length > 0
-        && length <= segmentLength
-        && totalLength % segmentLength == 0
-        && totalLength + length <= Math.min(MAX_BYTES, MAX_SEGMENTS * segmentLength);
   }
 }

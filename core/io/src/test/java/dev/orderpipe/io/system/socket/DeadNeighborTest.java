@@ -60,7 +60,7 @@ class DeadNeighborTest {
     InetAddress liveHost = InetAddress.ofLiteral("192.0.2.1");
     try (Poller poller =
             arguments[0].equals("native")
-                ? new LinuxPoller(new AtomicLong())
+                ? new LinuxPoller(new AtomicLong(), /* sendWorker= */ null)
                 : new NioPoller(Selector.open(), new AtomicLong());
         DatagramSocket peer = new DatagramSocket(0, liveHost)) {
       Poller.Socket socket =

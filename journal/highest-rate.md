@@ -21,14 +21,14 @@ One run of each build on one VM, offered 3,000,000/s. Cells are percent of the p
 
 **The leader and the order stage saturate together, at 440 ns per request.** Encryption added 7 and 8% of their time. The order stage's own code got faster by about as much, and the off-heap tables cost nothing visible.
 
-**The 13% did not recur in longer runs.** Both builds are 10 to 25% slower in their first 6 s, while the rings grow, and the earlier runs ended before that. These are million requests per second in seconds 7 to 12:
+**In longer runs the difference is smaller.** Both builds are up to 25% slower in their first 6 s, while the rings grow, and the earlier runs ended before that. These are million requests per second in seconds 7 to 12:
 
 | VM | `7f99263b` | Encrypted | CPU wait on the host, s |
 |---|--:|--:|---|
-| First | 2.06, 2.15, and 2.60 at an MTU of 9,000 | 1.87, 2.23, and 2.35 at 9,000 | 46, 13, 1; 42, 7, 7 |
-| Second | 2.17 | 2.28 | 3; 1 |
+| First | 2.11, 2.15, and 2.60 at an MTU of 9,000 | 1.87, 2.24, and 2.35 at 9,000 | 46, 13, 1; 42, 7, 7 |
+| Second | 2.17 | 2.10, the median sample without options | 3; 1 |
 
-The encrypted build's runs rotated options, and on the first VM its checker ran during the load. So the two builds are equal within about 10%, and encryption is the only added cost that the profiles show.
+The encrypted build's runs rotated options, and on the first VM its checker ran during the load. So it is between 11% slower and 4% faster, and encryption is the only added cost that the profiles show.
 
 ## Options
 
@@ -80,5 +80,5 @@ Not built: receiving and decrypting on a second thread, which would move about a
 |---|---|
 | 2,000,000/s within 3 ms | The standard traffic has a burst of four times its rate in every 100 ms, which is 8,000 requests in 1 ms. At 2,300,000/s the last of them waits 2.5 ms, and their backlog lasts over 10 ms. In a rotation at 2,000,000/s the best second had a p99 of 13 ms |
 | That rate for 5 minutes | The three servers write 320 bytes per request to their one disk, which is 640 MB/s and 190 GB. The run above slowed after 10 GB |
-| 4,000,000/s | Without any transport, the order stage's polling thread needs 290 ns per request, of the 250 that this rate allows. The generator needs 1,650 ns, or 6.6 of its 8 cores |
+| 4,000,000/s | Without its system calls and OpenSSL, the order stage's polling thread needs 290 ns per request, of the 250 that this rate allows. The generator needs 1,300 ns per offered request, or 5 of its 8 cores |
 | 2,500,000/s on 3 x 4 | No core is free for the planner or a worker. On a Xeon the order stage's own code then takes 570 ns per request, which is 86% of its thread, and the rate allows 400 |

@@ -44,3 +44,8 @@ and kept it for a later thread. The private nodes have about 38 workers, and no 
 
 A read or write now borrows a buffer from a pool without a lock, so a process has as many as it has concurrent transfers. `TransferBuffersTest.idleThreadsHoldNoNativeMemory` tests that.
 In the first 70 s of the fixed schedule, the peaks fell from 400 to 405 MiB to 353 to 377, in one run each.
+
+## The longer warm-up
+
+The [warm-up of 40 s](../slow-seconds.md#the-first-seconds-and-the-checkpoints-in-040) undid that: 425, 458 and 464 MiB, all before any load. The peak grew steadily, by about 3.5 MiB per second, from 346 to 376 MiB after 14 s.
+So a sequencer still stops after 14 s, and only the replicas take 40. Its per-round code is then compiled under load, as before. Restarting the private pipeline every few seconds might give both, and was not tried.

@@ -19,6 +19,7 @@ import java.io.IOException;
 
 /** One node of any role. Its sockets, files and workers last until the process ends. */
 public final class Node implements Agent {
+  private final Role role;
   private final Transport transport;
   private final WakeUpFilter wakeUpFilter;
   private final NodeService service;
@@ -29,12 +30,14 @@ public final class Node implements Agent {
   private long datagramCount;
 
   private Node(
+      Role role,
       Transport transport,
       NodeService service,
       MessageHandler handler,
       SlotOccupancy occupancy,
       VersionMarker versionMarker,
       int maxPollsPerCycle) {
+    this.role = role;
     this.transport = transport;
     this.service = service;
     wakeUpFilter = transport.getWakeUpFilter();
@@ -94,6 +97,7 @@ public final class Node implements Agent {
         new ServiceFactory(node.id(), settings, environment, transport, disks, hooks, identity)
             .createService();
     return new Node(
+        node.id().role(),
         transport,
         service,
         hooks.decorateMessageHandler(
@@ -127,6 +131,10 @@ public final class Node implements Agent {
   @Override
   public long getNextDeadlineNs() {
     return wakeUpFilter.filterDeadline(service.getNextDeadlineNs());
+  }
+
+  public Role getRole() {
+    return role;
   }
 
   public long getDatagramCount() {

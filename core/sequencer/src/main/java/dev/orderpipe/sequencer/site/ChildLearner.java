@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class ChildLearner implements LogAppender {
   private static final Logger LOG = LoggerFactory.getLogger(ChildLearner.class);
 
-  private static final long REPORT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+  private static final long REPORT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
 
   /** The child fetches what a status announces, so this interval adds to the requests' delay. */
   private static final long STATUS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(4);
@@ -62,7 +62,7 @@ public final class ChildLearner implements LogAppender {
       nextReportNs = nowNs + REPORT_INTERVAL_NS;
       LOG.info(
           "{} records behind the parent; has waited for: {}",
-          parent.lastSequence() - state.getLastSequence(),
+          Math.max(0, parent.lastSequence() - state.getLastSequence()),
           copier.describeWaits());
     }
     if (isFollowing() && parent != null) {

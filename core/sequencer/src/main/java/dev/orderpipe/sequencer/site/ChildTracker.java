@@ -15,10 +15,10 @@ final class ChildTracker {
   /** A busy replica reports its progress only about this often. */
   private static final long STAGE_REPORT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
-  /** From the first lag below this, the permitted one grows to it, by 2 ms per second. */
+  /** From the first lag below this, the permitted one grows to it. */
   private static final long MAX_LAG_NS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final int ELAPSED_TO_LAG_RATIO = 500;
+  private static final double LIMIT_DOUBLING_NS = TimeUnit.SECONDS.toNanos(10);
   private static final long NEVER = Long.MAX_VALUE;
 
   private final long initialLagLimitNs;
@@ -82,7 +82,8 @@ final class ChildTracker {
     if (!isFollowing(nowNs) || caughtUpNs == NEVER) {
       return false;
     }
-    long limitNs = initialLagLimitNs + (nowNs - caughtUpNs) / ELAPSED_TO_LAG_RATIO;
+    double limitNs =
+        initialLagLimitNs * StrictMath.pow(2, (nowNs - caughtUpNs) / LIMIT_DOUBLING_NS);
     return logLag.getLagNs(nowNs) <= limitNs
         && stageLag.getLagNs(nowNs) <= limitNs + STAGE_REPORT_DELAY_NS;
   }

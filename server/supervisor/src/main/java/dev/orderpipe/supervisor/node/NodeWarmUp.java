@@ -6,6 +6,7 @@ import dev.orderpipe.node.Node;
 import dev.orderpipe.node.status.NodeSummary;
 import dev.orderpipe.node.status.SummaryMetrics;
 import dev.orderpipe.protocol.NodeStatus;
+import dev.orderpipe.protocol.Role;
 import dev.orderpipe.protocol.config.ClusterConfig;
 import dev.orderpipe.protocol.config.NodeConfig;
 import dev.orderpipe.supervisor.Cluster;
@@ -50,6 +51,9 @@ public final class NodeWarmUp implements Agent {
 
   /** A warm-up takes up to 400 MB. */
   private static final long MIN_BYTES_PER_NODE = 900L << 20;
+
+  /** The private pipeline grows by about 3.5 MiB per second, and a sequencer has only 430 MiB. */
+  private static final Duration MAX_SEQUENCER_DURATION = Duration.ofSeconds(14);
 
   /** Twice the JVM's ZUncommitDelay. */
   private static final Duration UNCOMMIT_DURATION = Duration.ofSeconds(2);
@@ -167,7 +171,11 @@ public final class NodeWarmUp implements Agent {
     if (!awaitIdleNode()) {
       return 0;
     }
-    long deadlineNs = System.nanoTime() + getLimit(profile).toNanos();
+    long limitNs = getLimit(profile).toNanos();
+    if (node.getRole() == Role.SEQUENCER) {
+      limitNs = Math.min(limitNs, MAX_SEQUENCER_DURATION.toNanos());
+    }
+    long deadlineNs = System.nanoTime() + limitNs;
     return runPrivatePipeline(
         config,
         profile,

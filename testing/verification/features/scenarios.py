@@ -1,6 +1,7 @@
 """Each scenario uses one feature under load, with faults in its middle."""
 
 import contextlib
+import itertools
 import shutil
 import signal
 import subprocess
@@ -231,12 +232,15 @@ def create_standby(recorder):
 
 
 def run_switchovers(recorder):
-    for faulty_index in recorder.rng.sample([0, 1], 2):
+    """The fault hits the primary's leader, or in every second and third of four the standby's."""
+    for index in itertools.count():
+        if index >= 2 and not recorder.has_load_for(25):
+            break
         leaders = [site.wait_until_active()[0] for site in (recorder.site, recorder.standby)]
         machine = next(server for server in recorder.site.servers if server not in leaders)
         words = "switchover", recorder.standby.servers[0].directory
         process = start_until_logged(recorder, machine, words, "is sealed")
-        inject_any_fault(recorder, leaders[faulty_index])
+        inject_any_fault(recorder, leaders[index % 4 in (1, 2)])
         finish_command(recorder, machine, words, process)
         recorder.site, recorder.standby = recorder.standby, recorder.site
     kill_clients(recorder)

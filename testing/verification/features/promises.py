@@ -239,9 +239,11 @@ class Checker:
     def check_decision(self, model, row, originals, days, current_day):
         key, day = get_key(row), row["trading_day"]
         original = originals.get(key)
-        later_days = {other for other in days if day < other <= current_day}
+        # The first request of a started date drops an old one, and may be one of `bench`.
+        if day == current_day or row["reason"] == "day_expired":
+            days.add(current_day)
         actual = row["outcome"], row["reason"], row.get("duplicate_of")
-        if day and len(later_days | {current_day}) >= KEPT_DATE_COUNT:
+        if day and sum(other > day for other in days) >= KEPT_DATE_COUNT:
             expected = "unknown", "day_expired", None
         elif original:
             clients = {original.get("client"), row.get("client")} - {None}
@@ -256,7 +258,6 @@ class Checker:
             expected = *model.decide_request(row), None
         if not original and expected[1] not in UNRECORDED_REASONS:
             originals[key] = row
-            days.add(day)
         self.counts[f"reason {'duplicate' if expected[2] else expected[1]}"] += 1
         self.expect(
             actual == expected, "P2 retry" if original else "decision", row, "is not", expected

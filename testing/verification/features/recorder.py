@@ -104,6 +104,11 @@ class Recorder:
             "gateway", *options, "--warm-up=0"
         )
 
+    def check_gateways(self):
+        for gateway, process in self.gateways.items():
+            if process.poll() is not None:
+                raise Violation(f"process exit: gateway {gateway} ended with {process.returncode}")
+
     def run_control(self, words):
         """Repeats an operator command until it succeeds."""
         cause = f"check-{len(self.record['commands'])}"
@@ -172,6 +177,7 @@ class Recorder:
                 task.result()
         self.record["bench"] += output.splitlines()
         self.log_step("the load has ended")
+        self.check_gateways()
         self._retry_requests()
         self._export_state()
 

@@ -65,6 +65,7 @@ def inject_any_fault(recorder, server):
 def kill_clients(recorder):
     gateway = recorder.rng.choice(list(recorder.gateways))
     recorder.log_step(f"kill gateway {gateway} and the subscriber")
+    recorder.check_gateways()
     recorder.subscriber.process.kill()
     recorder.gateways[gateway].kill()
     recorder.gateways[gateway].wait()
@@ -255,11 +256,11 @@ class Scenario(NamedTuple):
 
 
 SCENARIOS = {
-    "failovers": Scenario(run_failovers, "brokerage", 60),
+    "failovers": Scenario(run_failovers, "brokerage", 55),
     "outages": Scenario(run_outages, "standard", 70),
-    "date": Scenario(run_date_change, "standard", 60, boundary_delay_seconds=90),
-    "split": Scenario(run_split, "standard", 80),
+    "date": Scenario(run_date_change, "standard", 45, boundary_delay_seconds=60),
+    "split": Scenario(run_split, "standard", 75),
     "upgrade": Scenario(run_upgrade, "standard", 70, build_next_version),
-    "rotation": Scenario(run_rotations, "brokerage", 60),
-    "switchover": Scenario(run_switchovers, "standard", 60, create_standby),
+    "rotation": Scenario(run_rotations, "brokerage", 50),
+    "switchover": Scenario(run_switchovers, "standard", 50, create_standby),
 }

@@ -400,8 +400,18 @@ class Checker:
                 is_ordered = position[1] >= last_sequences.get(order_id, 0)
                 self.expect(is_ordered, "FIX order of reports", report)
                 last_sequences[order_id] = position[1]
+        # A rejected replace can leave its order filled, and an OrderCancelReject has no ExecID.
+        closing_rejects = {
+            report["11"]
+            for report in self.record["reports"]
+            if (report["client"], report["35"], report.get("39")) == (client, "9", "2")
+            and report["58"] == "venue_reject"
+        }
         for key in changes:
-            details = client, key, report_counts.get(key), self.rows[key[:2]]
+            row = self.rows[key[:2]]
+            if row["type"] == "venue_reject" and row["order_id"] in closing_rejects:
+                report_counts[key] = report_counts.get(key, 0) + 1
+            details = client, key, report_counts.get(key), row
             self.expect(report_counts.get(key) in (0, 1), "FIX change is reported once", *details)
 
     def check_feed(self):

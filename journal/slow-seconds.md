@@ -79,6 +79,9 @@ A server with a core per node now warms up for 300,000 requests or 40 s. **The p
 | After, traced | 2.6, 2.0, 1.8, 1.6 | 2.5, 1.9, 1.9, 2.0 |
 | After | 2.9, 2.6, 2.8, 3.3 | 2.1, 2.1, 1.8, 1.6 |
 
+Those runs had the long warm-up in all roles. A sequencer [lacks the memory for it](bugs/bug-sequencer-memory.md#the-longer-warm-up), and now stops after 14 s. Rounds of 10 requests instead of 46 did not help:
+after 7,000 of them, on busy cores, three sequencers had 405 to 425 of their 430 MiB. So that memory grows with the rounds or the time, and not with the requests.
+
 **Checkpoints.** A trace of the block layer gave each request's service time. In two runs of 18 s, 26 of the 28 longest, of 2.3 to 5 ms, came within 0.2 s of a checkpoint's first discards.
 The later steps of a large file took 0.12 ms each, so the cost is per file, and not per byte. One such stall alone left its second at a p99 of 1.7 ms; nine in a row made it 5.1.
 So `GradualDeleter` starts each file after a random delay of up to 1 s, and also takes the log's base file, which all three sequencers replaced at the same moment.

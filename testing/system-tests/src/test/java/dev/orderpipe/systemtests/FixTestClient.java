@@ -9,11 +9,14 @@ import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
@@ -27,10 +30,16 @@ import quickfix.SessionSettings;
 import quickfix.SocketInitiator;
 import quickfix.field.Account;
 import quickfix.field.ClOrdID;
+import quickfix.field.ExecID;
+import quickfix.field.ExecTransType;
+import quickfix.field.ExecType;
 import quickfix.field.MsgType;
+import quickfix.field.OrdStatus;
 import quickfix.field.OrdType;
+import quickfix.field.OrderID;
 import quickfix.field.OrderQty;
 import quickfix.field.OrigClOrdID;
+import quickfix.field.PossDupFlag;
 import quickfix.field.PossResend;
 import quickfix.field.Price;
 import quickfix.field.Side;
@@ -44,12 +53,20 @@ import quickfix.fix44.OrderStatusRequest;
 
 /** An unmodified QuickFIX/J initiator. A report that fails dictionary validation never arrives. */
 final class FixTestClient extends ApplicationAdapter implements AutoCloseable {
+  /** Pending New, Pending Cancel and Pending Replace. */
+  private static final Set<String> PENDING_STATUSES = Set.of("A", "6", "E");
 
   private final BlockingQueue<Message> reports = new LinkedBlockingQueue<>();
   private final CompletableFuture<Session> session = new CompletableFuture<>();
   private final CompletableFuture<String> logoutText = new CompletableFuture<>();
   private final List<String> sentRejects = new CopyOnWriteArrayList<>();
   private final SocketInitiator initiator;
+
+  // What the checks of each report need. They fail in close(), on the test's thread.
+  private final List<String> violations = new CopyOnWriteArrayList<>();
+  private final Set<String> sentIds = ConcurrentHashMap.newKeySet();
+  private final Set<String> pendingIds = ConcurrentHashMap.newKeySet();
+  private final Set<List<Optional<String>>> reportedChanges = ConcurrentHashMap.newKeySet();
 
   /** The ClOrdID and the MsgType of each request without an answer, or null to keep all reports. */
   private volatile @Nullable List<List<String>> unansweredRequests = new CopyOnWriteArrayList<>();
@@ -219,6 +236,7 @@ final class FixTestClient extends ApplicationAdapter implements AutoCloseable {
 
   @Override
   public void fromApp(Message message, SessionID sessionId) {
+    checkIsNoRepetition(message);
     List<List<String>> requests = unansweredRequests;
     if (requests == null
         || !message.isSetField(ClOrdID.FIELD)
@@ -228,17 +246,51 @@ final class FixTestClient extends ApplicationAdapter implements AutoCloseable {
             .filter(requests::remove)
             .isPresent()) {
       reports.add(message);
+    } else if (!mayBeUnsolicited(message)) {
+      violations.add("a further answer: " + message);
+    }
+    if (message.getOptionalString(OrdStatus.FIELD).filter(PENDING_STATUSES::contains).isPresent()) {
+      message.getOptionalString(ClOrdID.FIELD).ifPresent(pendingIds::add);
     }
   }
 
   @Override
   public void close() {
     initiator.stop(true);
+    assertThat(violations).as("unexpected reports").isEmpty();
+  }
+
+  /** Only a flagged resend, a status or an undecided report may repeat an ExecID of its order. */
+  private void checkIsNoRepetition(Message report) {
+    boolean mayRepeat =
+        Stream.of(PossResend.FIELD, PossDupFlag.FIELD)
+                .anyMatch(tag -> report.getHeader().getOptionalString(tag).equals(Optional.of("Y")))
+            || report.getOptionalString(ExecType.FIELD).equals(Optional.of("I"))
+            || report.getOptionalString(ExecTransType.FIELD).equals(Optional.of("3"))
+            || report.getOptionalString(Text.FIELD).orElse("").matches("(refused|unknown):.*");
+    if (report.isSetField(ExecID.FIELD)
+        && !mayRepeat
+        && !reportedChanges.add(
+            Stream.of(ExecID.FIELD, OrderID.FIELD).map(report::getOptionalString).toList())) {
+      violations.add("a repeated report: " + report);
+    }
+  }
+
+  /**
+   * Permits a later change of an order, the final report after a pending one, and the decision of a
+   * request that was sent over HTTP or by an earlier engine.
+   */
+  private boolean mayBeUnsolicited(Message report) {
+    String id = report.getOptionalString(ClOrdID.FIELD).orElseThrow();
+    return report.isSetField(TransactTime.FIELD)
+        || pendingIds.contains(id)
+        || !sentIds.contains(id);
   }
 
   private void addUnansweredRequest(Message request) throws Exception {
     List<List<String>> requests = unansweredRequests;
     if (requests != null && request.isSetField(ClOrdID.FIELD)) {
+      sentIds.add(request.getString(ClOrdID.FIELD));
       requests.add(
           List.of(request.getString(ClOrdID.FIELD), request.getHeader().getString(MsgType.FIELD)));
     }

@@ -62,14 +62,22 @@ abstract class GatewayResendCases extends GatewayCases {
       for (Message order : orders) {
         client.sendRequest(markAsResend(order));
       }
-      // Reports of different orders can overtake each other.
+      // Reports of different orders can overtake each other, but their decisions keep the order of
+      // sending.
       Map<String, Message> reportsById = new HashMap<>();
       while (reportsById.size() < orders.size()) {
         Message report = client.awaitReport();
         assertThat(reportsById.put(report.getString(ClOrdID.FIELD), report)).isNull();
       }
+      long previousSequence = 0;
       for (int index = 0; index < orders.size(); index++) {
-        assertFields(reportsById.get("A" + index), index < fundedOrderCount ? "150=0" : "150=8");
+        Message report = reportsById.get("A" + index);
+        assertFields(report, index < fundedOrderCount ? "150=0" : "150=8");
+        long sequence = Long.parseLong(report.getString(ExecID.FIELD).split("-", -1)[1]);
+        assertThat(sequence)
+            .as("the sequence number of A%d", index)
+            .isGreaterThan(previousSequence);
+        previousSequence = sequence;
       }
       for (Message original : originals) {
         assertSameDecision(reportsById.get(original.getString(ClOrdID.FIELD)), original);
@@ -186,7 +194,7 @@ abstract class GatewayResendCases extends GatewayCases {
         assertFields(fix.requestReport(order), "150=A");
         // The library can call the start of an outage an overload.
         assertThat(fix.requestReport(markAsResend(order)).toString())
-            .containsAnyOf("\001150=A\001", "\001380=4\001");
+            .containsAnyOf("\001150=A\001", "\00158=refused: overloaded\001");
         http.postJson("/v1/deposits", "{'account':15,'id':'D','amount':100}", 503);
         http.awaitStatus("/health", 503);
       } finally {

@@ -8,11 +8,16 @@ import static dev.orderpipe.simulator.format.SampleWriter.ORDER_COUNT;
 import static dev.orderpipe.simulator.format.SampleWriter.PRICE;
 import static dev.orderpipe.simulator.format.SampleWriter.createDeposit;
 import static dev.orderpipe.simulator.format.SampleWriter.createOrder;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.client.OrderState;
+import dev.orderpipe.client.Position;
 import dev.orderpipe.client.Request;
 import dev.orderpipe.client.Result;
+import dev.orderpipe.protocol.Money;
 import dev.orderpipe.protocol.Reason;
+import dev.orderpipe.protocol.record.TimeInForce;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -28,7 +33,11 @@ class DataDirectoryCompatibilityTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void opensFormatVersion(int version) throws IOException {
-    checkSample(Path.of("src/test/resources/data-format-" + version + ".zip"));
+    SampleCluster cluster =
+        checkSample(Path.of("src/test/resources/data-format-" + version + ".zip"));
+    if (version >= 4) {
+      checkCashAccount(cluster);
+    }
   }
 
   @Test
@@ -36,10 +45,10 @@ class DataDirectoryCompatibilityTest {
     Path archive = directory.resolve("sample.zip");
     SampleWriter.writeSample(archive);
 
-    checkSample(archive);
+    checkCashAccount(checkSample(archive));
   }
 
-  private static void checkSample(Path archive) throws IOException {
+  private static SampleCluster checkSample(Path archive) throws IOException {
     SampleCluster cluster = SampleCluster.startFromArchive(archive);
     checkRetries(cluster);
     checkControls(cluster);
@@ -47,6 +56,25 @@ class DataDirectoryCompatibilityTest {
     assertThat(cluster.sumMetric("log_damaged_starts_total")).isZero();
     assertThat(cluster.sumMetric("replica_corrupt_snapshots_total")).isZero();
     assertThat(cluster.sumMetric("replica_failed_recoveries_total")).isZero();
+    return cluster;
+  }
+
+  private static void checkCashAccount(SampleCluster cluster) {
+    SampleWriter.listBrokerRequests().forEach(request -> retryAccepted(cluster, request));
+    long account = SampleWriter.CASH_ACCOUNT;
+
+    assertThat(cluster.submitRequest(new Request().setAccountQuery(account)).getBalance())
+        .isEqualTo(Money.parse("100"));
+    Result positions = cluster.submitRequest(new Request().setPositionsQuery(account, 0));
+    Position position = requireNonNull(positions.getPositions()).entries().getFirst();
+    assertThat(position.symbol()).isEqualTo(SampleWriter.SYMBOL);
+    assertThat(position.quantity()).isEqualByComparingTo("4.5");
+    assertThat(position.claimedQuantity()).isEqualByComparingTo("2");
+    Result status = cluster.submitRequest(new Request().setOrderStatusQuery(account, "replace"));
+    OrderState order = requireNonNull(status.getOrderState());
+    assertThat(order.timeInForce()).isEqualTo(TimeInForce.GTC);
+    assertThat(order.decimalPrice()).isEqualByComparingTo("11");
+    assertThat(order.decimalFilledQuantity()).isEqualByComparingTo("1");
   }
 
   private static void checkRetries(SampleCluster cluster) {

@@ -90,6 +90,7 @@ final class OrderBook {
 
   /** Appends {@code event}, which supersedes any record at its {@code previousOffset}. */
   void appendEvent(OrderEvent event) throws IOException {
+    event.isBackfilled = false;
     long offset = appendRecord(event);
     if (event.previousOffset != 0) {
       supersedeOrder(event.previousOffset, offset);
@@ -125,6 +126,7 @@ final class OrderBook {
       if (records.getKind(offset) >= EventRing.EVENT) {
         source.readEvent(offset, moved);
         moved.previousOffset = offsetsBySource.remove(moved.previousOffset);
+        moved.isBackfilled = true;
         long copyOffset = appendRecord(moved);
         if (records.getSuccessor(offset) == 0) {
           indexOrder(moved, copyOffset);

@@ -107,6 +107,9 @@ public final class OrderEvent {
   public int bustedPartition;
   public long bustedSequence;
 
+  /** Whether a backfill has added the event, so that the book lacked the order at that time. */
+  boolean isBackfilled;
+
   /** The offset of the order's previous event, or 0. */
   long previousOffset;
 
@@ -274,6 +277,7 @@ public final class OrderEvent {
         .putNumber(lastPrice);
     output.putNumber(bustedPartition).putNumber(bustedSequence).putNumber(previousOffset);
     output.putNumber(supersededClientHash).putText(lastSymbol).putNumber(lastSideCode);
+    output.putNumber(Flags.encode(isBackfilled));
   }
 
   void decodeFields(FieldCodec input) {
@@ -320,5 +324,6 @@ public final class OrderEvent {
     supersededClientHash = input.readNumber();
     input.readText(lastSymbol);
     lastSideCode = input.readInt();
+    isBackfilled = input.readInt() != 0;
   }
 }

@@ -88,15 +88,22 @@ public final class Subscription implements OrderViewer {
     return cancelsOnDisconnect;
   }
 
-  /** Of another's order, a client gets the events that begin and end its own request. */
+  /**
+   * Of another's order, a client gets the events that begin and end its own request. If those are
+   * backfilled, the request's answer has already reported them.
+   */
   @Override
   public boolean receivesChange(OrderEvent event) {
     return isAfterStart(event.partition, event.sequence)
         && (coversOrder(event.clientHash, event.account)
-            || event.answersRequestOf(clientHash)
-            || event.supersededClientHash == clientHash
-            || (event.cancelClientHash == clientHash && !event.isCancelPending())
-            || (event.replaceClientHash == clientHash && !event.isReplacePending()));
+            || (!event.isBackfilled && concernsOwnRequest(event)));
+  }
+
+  private boolean concernsOwnRequest(OrderEvent event) {
+    return event.answersRequestOf(clientHash)
+        || event.supersededClientHash == clientHash
+        || (event.cancelClientHash == clientHash && !event.isCancelPending())
+        || (event.replaceClientHash == clientHash && !event.isReplacePending());
   }
 
   @Override

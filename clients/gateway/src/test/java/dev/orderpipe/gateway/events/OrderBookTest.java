@@ -103,6 +103,26 @@ class OrderBookTest {
         .containsExactly("A CANCELLED 0 0", "A FILL 3 0", "B CANCELLED 0 0");
   }
 
+  /** Client "a" has had the answer to its cancel, when the gateway followed no order of "b". */
+  @Test
+  void aBackfillDoesNotRepeatTheCancelOfAnotherClientsOrder() throws IOException {
+    Client owner = new Client("b", "", client.permissions());
+    TestFeed history = new TestFeed(new SystemClock(), EventRing.MIN_BYTES);
+    history.events.subscribeClient(owner);
+    history.passSequence(0);
+    EventCursor cursor = feed.events.createCursor();
+    for (TestFeed each : List.of(feed, history)) {
+      each.acceptRequest(createOrder(1, "A").setClient("b"));
+      each.acceptRequest(createOrder(1, "B").setClient("b"));
+      each.acceptRequest(new Request().setCancel(1, "C", "A").setClient("a"));
+    }
+
+    feed.events.mergeHistory(history.events.book, List.of(feed.events.subscribeClient(owner)));
+    feed.acceptRequest(new Request().setCancel(1, "D", "B").setClient("a"));
+
+    assertThat(readChanges(cursor)).containsExactly("B CANCELLED 0 0");
+  }
+
   @Test
   void aCursorResumesOnlyAtTheStartOfAStoredRecord() throws IOException {
     long offset = feed.events.getEndOffset();

@@ -53,6 +53,20 @@ The risk replica was last, because its copy is the largest and only it has a lon
 
 **Not traced:** for 23 s of the rejoin, the p99 was about 1 s and requests were refused. The smaller run had no refusal, so the nearly full disk or the machine's memory are the suspects.
 
+## Without a disk
+
+`TMPDIR=/dev/shm RUNS=standard:1500000 benchmarks/run-large-state 3 4 10000000` ran once on the Xeon, with every answer checked. **The disk is not the only limit.**
+
+| Phase | Result | What stands in the way | At 50,000,000 accounts, by proportion |
+|---|--:|---|--:|
+| Load | 37 s, or 1,170,000/s; 33 s in the run with a disk | The partition's rate, in the next row | 183 s |
+| Standard traffic at 1,500,000/s | 1,260,000/s served | The order thread was 90 to 97% busy, and the risk thread 76%. A small state has about the same limit on these servers | |
+| Empty rejoin at 400,000/s | 20 s. Nothing was refused, and the slowest request took 15 ms | The machine used 3.7 of its 4 cores during the copy. In 30 s it spent 11 s of CPU time for the copies, 7 s for the audit record, and 17 s for the compilers. The preload took 8 s | About 80 s |
+
+So 120 s for the load needs 1,800,000/s. The refusals of the large rejoin did not recur, which points to the shared disk without proving it.
+A replica also copies at most 256 MB/s, which 5,000,000 accounts reached on tmpfs. For 9 GB that is 35 s, and the preload of 27 s follows it. The limit stays, because a higher one would
+lengthen the log's writes in every rejoin on a shared disk.
+
 ## Next steps
 
 1. Measure with a disk per machine.

@@ -79,4 +79,39 @@ on servers that already serve a partition. No split refused a request.
 | 20,000 | 19 | 143, 79, 121, 252, 171; then the load's 150 s had ended, without a verdict | 19-31 s |
 
 On two-core servers at 100,000/s (`run-split 6 2 100000 90 3`), the first split took 23 s and delayed a request by 173 ms. The second had not ended about 50 s later,
-when the load did. Its child shared the cores of partition 0, and the cause was not examined.
+when the load did.
+
+## Splits under load
+
+That second split took 57 s in a repetition. The child's leader now logs its backlog, and what it has waited for.
+
+| Finding | Change | Effect |
+|---|---|---|
+| The first machine's copy took 11 s, and failed once, because the parent's next checkpoint deleted a file. Each checkpoint also stops the replay until the child has its own snapshots | During a split, periodic checkpoints are 30 s apart, and the next one follows 1 s after the fork | No failed copy, and 0 ms of waiting for checkpoints in the next five splits |
+| The other two machines then copied for 15 s, in chunks of 128 KB, while the first one's nodes ran their warm-up on the parent's cores | Chunks of 1 MB, and no such warm-up | 6 s on shared servers, and 2 s on new ones. Not timed apart |
+| A supervisor on a machine without nodes passed a warm-up limit of 0 to all later nodes. The replay runs neither the intake nor the sending of replies, and the first replies took 60 to 480 ms after the first batch | The limit is that of a server. A child's sequencers and reply replicas run the private pipeline for up to 6 s | 8 to 57 ms, with the next row. It gets through only 2,000 to 9,000 requests, and delays the replay by about 4 s |
+| The commit came 0.5 s after the catch-up, while the compilers still had the cores, and permitted a stage lag of 90 ms | It needs 1.5 s within 20 ms for the log and 45 ms for the stages | Not timed alone |
+| Growing by 2 ms per second, that limit kept a split on an overloaded machine waiting for 45 s | It doubles every 10 s | Not timed alone |
+
+**What limits the duration:** the child starts about 10 s behind, and its new JVMs replay only 2.5 to 4 times as fast as the parent decides. 85% of that time is spent waiting for the stages.
+At 400,000/s on 4-core servers it started 5,100,000 records behind, and replayed up to 1,000,000/s.
+
+**Wrong guess: loading classes causes the delay.** At the fork, a replica loaded at most 4 classes, and a sequencer 16, in about 10 ms. Half of those are now linked earlier.
+
+### Every run
+
+No run that printed its counts refused a request. The Xeon's other 16 cores had a load of 60 to 140. The EPYC's vCPUs waited 642 s in 736 s, and its runs precede the doubling limit.
+
+| Machine | Servers | Requests/s | Build | Duration of each split, s | Longest delay of each, ms | Checked |
+|---|---|--:|---|---|---|---|
+| Xeon | 6 x 2 | 100,000 | Before | 25, 57 | 134, 166 | Yes |
+| Xeon | 6 x 2 | 100,000 | First two changes | 22 | 623 | Yes |
+| Xeon | 6 x 2 | 100,000 | Also 2 s within the old limits | 22 | 175 | Yes |
+| Xeon, tmpfs | 6 x 2 | 100,000 | First four changes | 26 | 116 | Yes |
+| EPYC | 12 x 2 | 100,000 | First four changes | 22, 22, 37, 35, 46 | 177, 62, 63, 83, 147 | No result was printed: the load ended during the sixth |
+| EPYC | 6 x 4 | 400,000 | First four changes | 1,600,000 records behind after 26 s; it forked only when the load ended, after 30 s | At most 47 before that | No result was printed |
+| Xeon, tmpfs | 12 x 1 | 30,000 | All | 24, 23, 22, 26, 27, 28; the load ended during the seventh | 119, 86, 164, 115, 150, 175 | Yes |
+| Xeon, tmpfs | 12 x 1 | 50,000 | All | 26, 26, 31, 33, 36, 35, 36 | 145, 58, 94, 170, 134, 184, 174 | Yes, 14,500,000 answers |
+
+**The goal of 100 ms is met in some splits only.** In the three fastest, the child's leader served 12 to 23 ms after the parent's record, and the last gateway had a reply after 44 to 59 ms.
+In the 116 ms split, the child's polling threads waited up to 24 ms at a time for a core or for the compiler. One-core servers have no warm-up.

@@ -49,7 +49,32 @@ Commit 4a6af8e0, with 24 connections, ran once on an idle machine with 32 cores:
 | follow | 3.5 ms | The lag peaked at 0.84 s |
 | switchover | 436 ms | The longest request took 0.50 s |
 | switchover back | 883 ms | The longest request took 0.94 s |
-| follow | 138 ms | The lag began at 3.2 s, peaked at 4.2 s, and was under 0.9 s after 7 s. The cause of this lag and p99 is unknown |
+| follow | 138 ms | The lag began at 3.2 s, peaked at 4.2 s, and was under 0.9 s after 7 s. See below |
 | alone | 2.0 ms | |
 
 **Not shown:** 2,000,000/s, which needs more than 32 cores for two sites, and a cost under 10% of the p99, which varies more than that without a standby.
+
+## The lag of 4 s
+
+`run-standby 6 4 400000 10 'catch-up follow switchover follow outage follow 7s 800000 follow 400000 6s promote'` ran once, on a host where the vCPUs waited 642 s in 736 s.
+No step refused a request, and every answer before the promotion was checked.
+
+| Step | Primary's p99 | Result |
+|---|--:|---|
+| follow, with new JVMs | 665 ms | The lag peaked at 4.0 s. The standby waited 4.7 s for its stages, 2.9 s for its log, and 1.7 s for checkpoints |
+| two switchovers | 313 ms | The longest request took 0.42 s |
+| follow | 17.5 ms | The lag peaked at 1.2 s |
+| no link | 6.5 ms | 5,380,028 records were then copied in 5.0 s |
+| follow | 22.1 ms | The lag peaked at 2.9 s |
+| follow at 800,000/s | 820 ms | The lag peaked at 1.8 s. The primary itself was up to 1 s behind its load |
+| promote | | The first decision came 1.3 s after the command started |
+
+**The switchover is not the cause.** The same lag and a high p99 came before any switchover, and not after one. In those seconds, polling threads lost up to 35 ms at a time to the host,
+and waited up to 47 ms for a core. In the step with 2.9 s, the sequencers' writes to the disk that both sites share took over 1 ms up to 290 times per second, and up to 12 ms.
+The earlier run recorded no such causes, so its 4.2 s is explained only by this resemblance. On tmpfs at 150,000/s, the lag after two switchovers peaked at 0.85 s, with a p99 of 7.2 ms.
+
+A standby's replicas delayed their snapshots by up to 0.6 s, as the primary's do to protect answers, while the copy waited for them. They no longer do. That is in all these runs, and was not timed alone.
+
+**A long outage:** after 15 minutes without the link at 10,000/s, the standby caught up by itself in 67 s, on overloaded cores. Half of that was waiting for its 180 checkpoints. An hour was not tried.
+
+**Not shown:** a lag under 1 s above 400,000/s, and a cost under 10% of the p99. Here the standby tripled the p99, but it shares the primary's disk and host.

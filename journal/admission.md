@@ -91,6 +91,31 @@ surge, and only while the partition keeps three quarters of its rate.
 **What stands in the way.** A burst of 50 ms must not be refused, so the first 70 ms of a surge are queued, and their cancels are decided after 60 to 190 ms. The leader's credit of 2,048, which it
 renews by halves, bounds how fast the busiest session sends them. Beside a flood the partition runs at its capacity, where its p99 is above 5 ms whoever sends the load.
 
+## The commit delay in a surge
+
+A trace of every session showed a second cause in the steady overload: saturated leaders commit in 4 to 9 ms instead of 1, and that enlarged the windows that had caused it.
+Each row is one run of `run-overload 3 3` on the Xeon VM, at 3,000,000/s for 5 s, one after the other on one cluster. The seconds are the second to fifth of the overload.
+
+| A surging session's window covers | p50, p99 of those seconds, ms | p99 of the first second | Decided, thousands per second |
+|---|---|--:|--:|
+| The lowest round trip, the commit delay and 1 ms | 25 to 30, 36 to 52 | 196 | 925 |
+| Without the 1 ms | 26 to 38, 44 to 335; the host stalled | 124 | 1,021 |
+| With half of the commit delay | 16, 23 to 31 | 129 | 1,081 |
+| **Only the lowest round trip** | 17 to 26, 27 to 57 | 109 | 976 |
+| That, and half the backlog | 13, 19 to 28 | 143 | 1,039 |
+| That, and an allowance of 256 | 8 to 9, 15 to 23 | 107 | 1,006 |
+
+The host's noise is as large as the differences between neighbouring rows. The last two were not kept, because the steady state already is below the target, and 256 was not tried with large datagrams.
+
+Beside one flooding gateway, the others' p50 and p99 were 4.5 and 8.9 ms. Without the 1 ms they were 2.8 and 7.3, and the flood got 600,000/s instead of 940,000. The second before a flood had 2.0 to 2.3, and 4.8 to 7.2.
+Shrinking the window before the first refusal, and denying a dominant session its urgent allowance, gave 4.1 and 9.6, and were dropped.
+
+Surging sessions now also divide 1,024 requests, so that two of them still fill the stages. That is by calculation: two sessions were not run. With it, overloads of 10 s had a p99 of 67, 74 and 96 ms, and the others beside a flood 12.2 and 7.7 ms.
+The old rule had 95 and 8.9 ms in one run each, and **was not timed in turn,** so a gain of the whole-run p99 is not established.
+
+**What stands in the way** is the first second in every row. A surge is detected after 70 to 100 ms, because a burst of 50 ms must pass. The sessions then hold about 70,000 queued requests, mostly cancels, which may not be refused.
+They and their successors are over 1% of the 10,000,000 decisions. Beside a flood, the target is about this host's p99 without one.
+
 ## Clients of one gateway
 
 A gateway's requests keep their order, so a flooding FIX session kept up to 16,384 requests in front of the others. A queue per client would have to copy

@@ -339,6 +339,7 @@ public final class RequestReader {
   /** Returns whether the options, if any, are valid and end at {@code endOffset}. */
   private boolean decodeOptions(byte[] bytes, int offset, int endOffset) {
     orderEpochDay = TradingDays.NONE;
+    clientOffset = 0;
     clientLength = 0;
     variant = 0;
     optionsOffset = 0;

@@ -100,6 +100,22 @@ class RequestCodecTest {
   }
 
   @Test
+  void absentClientLiesWithinASmallerBuffer() {
+    encodeOrder(1, 1).setClient(TextField.of("desk"));
+    byte[] record = copyRecord(encoder);
+    byte[] bytes = new byte[1000 + record.length];
+    System.arraycopy(record, 0, bytes, 1000, record.length);
+    RequestReader request = new RequestReader().wrap(new Buffer(bytes), 1000);
+    assertThat(request.getClient()).isEqualTo("desk");
+
+    record = copyRecord(encodeOrder(1, 1));
+    TextField client = request.wrap(new Buffer(record), 0).getClientField();
+
+    assertThat(client.getLength()).isZero();
+    assertThat(client.getOffset()).isBetween(0, record.length);
+  }
+
+  @Test
   void keepsTheOptionsOfAMarketOrder() {
     int variant = RequestVariants.encodeOrder(OrderType.MARKET, TimeInForce.IOC);
     encodeOrder(Quantities.parse("0.5"), 0).setTrader(TextField.of("T 7")).setVariant(variant);

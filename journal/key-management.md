@@ -53,7 +53,8 @@ Each rotation took 4.2 to 4.5 s, and no request was refused.
 So the warm-up's gain is within the noise of these runs. In the slow seconds of the second run, the sequencers' log writes took up to 12 ms, while five directories
 on that one disk synced their key files, and polling threads were blocked for up to 13 ms, for a cause that was not traced.
 
-On a host whose vCPUs waited 642 s in 736 s, and beside a rolling upgrade on the same disk, the two rotations' slowest requests took 121 and 317 ms, and that of the other seconds 64 ms.
+On a host whose vCPUs waited 642 s in 736 s, and beside a rolling upgrade on the same disk, the two rotations' slowest requests took 121 and 317 ms, and that of the other seconds 71 ms.
+On tmpfs they took 79 and 32 ms, against 9 ms, so the disk is not the only cause. The other is not traced.
 
 ## What failed
 

@@ -60,6 +60,7 @@ and [bugs](bugs/README.md) follow the decisions.
 
 - [The link between groups](link-protocol.md)
 - [The data path on three small servers](data-path.md)
+- [The highest rate of one partition](highest-rate.md)
 - [A batch always fits one datagram](batch-per-datagram.md)
 - [The cost of a datagram](datagram-cost.md)
 - [One datagram for all sessions of a thread](shared-datagrams.md)
@@ -157,7 +158,6 @@ and [bugs](bugs/README.md) follow the decisions.
 
 - [Where the time goes in 0.4.0](where-the-time-goes.md)
 - [The baselines](baseline.md)
-- [The highest rate of one partition](highest-rate.md)
 - [Aeron Cluster as the peer](aeron-peer.md)
 - [The fleet](fleet.md)
 - [The main job on separate machines](separate-machines.md)

@@ -11,6 +11,7 @@ Each entry has a bug's cause, its fix and its test. The manual lists those that 
 - [A FIX resend with a new time and no flag was executed twice](bug-fix-unmarked-resend.md)
 - [A Logout dropped the reports of requests in flight](bug-fix-logout-drops-reports.md)
 - [A Logout dropped the reports that a slow client had not read](bug-fix-logout-slow-reader.md)
+- [A backfill repeated another client's Canceled report](bug-backfill-repeats-cancel.md)
 - [A backup failed after more gateways were added](bug-backup-after-resize.md)
 - [A callback stopped the whole client](bug-callback-blocks-client.md)
 - [A captured TCP request between nodes was answered again](bug-replayed-bulk-request.md)
@@ -21,6 +22,7 @@ Each entry has a bug's cause, its fix and its test. The manual lists those that 
 - [A copy of a cluster directory shared the original's proof](bug-shared-proof.md)
 - [A damaged audit file counted as a copy](bug-audit-silent-damage.md)
 - [A disk without inodes counted as failed](bug-inode-exhaustion.md)
+- [A drop copy crashed its gateway](bug-stale-client-offset.md)
 - [A dropped day's requests were executed again, and its fills released today's orders](bug-dropped-days.md)
 - [A failed disk with free space counted as healthy](bug-failed-disk.md)
 - [A failed load of the risk tables leaked two workers](bug-table-worker-leak.md)
@@ -28,7 +30,6 @@ Each entry has a bug's cause, its fix and its test. The manual lists those that 
 - [A fill released nothing, because an earlier fill had had its order's ID](bug-fill-id-hides-order.md)
 - [A full audit record discarded rows of the two days](bug-audit-size-limit.md)
 - [A full disk blocked moves and fences](bug-full-disk-slot-table.md)
-- [A parent that had lost its split owned the child's accounts again](bug-lost-split.md)
 - [A full temporary directory stopped all replicas of a stage](bug-late-zstd-load.md)
 - [A gateway behind NAT, or with a new address, got no replies](bug-reply-address.md)
 - [A gateway command that was started twice left no gateway](bug-gateway-started-twice.md)
@@ -54,6 +55,7 @@ Each entry has a bug's cause, its fix and its test. The manual lists those that 
 - [A new cluster stalled at peak load](bug-index-write-stalls.md)
 - [A new schedule closed the open day](bug-new-schedule.md)
 - [A ninth subscriber got no sequencer](bug-ninth-subscriber.md)
+- [A parent that had lost its split owned the child's accounts again](bug-lost-split.md)
 - [A paused gateway executed an order that another had rejected](bug-fix-rejected-order-executed.md)
 - [A paused gateway used old permissions and an old cluster time](bug-fix-paused-gateway.md)
 - [A repeated backup mixed two histories](bug-backup-mixes-histories.md)

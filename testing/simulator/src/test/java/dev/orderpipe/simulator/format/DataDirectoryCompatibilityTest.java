@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class DataDirectoryCompatibilityTest {
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void opensFormatVersion(int version) throws IOException {
     SampleCluster cluster =
         checkSample(Path.of("src/test/resources/data-format-" + version + ".zip"));

@@ -166,3 +166,40 @@ the first, fourth and fifth change. A run in parentheses also loaded an earlier 
 
 The p99s of seconds are a backlog from the warm-up, in which the compiler competes with the load. Starving the compiler, or giving it more
 work, made that worse. The serial collector's cost is its pauses: 1.3 to 2 ms under HTTP, and a full collection once the old generation is full.
+
+Two further changes followed single runs on the busy Xeon:
+
+- Under HTTP the polling thread waited for a core for 0.3 to 0.45 of the time. With a short time slice it preempts the event loops, and the p50 and p99 went
+  from 6.7 and 63 ms to 1.9 and 18. The profiler ran during a part of the first run, whose other seconds had a p99 of 32 to 49. That call loads `ConfinedSession`, which discarded the warm-up's code, so it is also made once before the warm-up.
+- With 10,000 sessions, the clients' timers took 6% of the samples. A slice now has at most 128 clients. That was not timed.
+
+## Runs with order events
+
+`5c76bcc3` and `7abe604e` in turn on the EPYC machine, 6 s after 10 s of warm-up. The host was contended, and far more so in the new build's runs:
+the CPUs waited for it for 222, 5 and 4 s in the old build's runs of 85 s, and for 240, 12 and 36 s in the new one's of 160 s. Semicolons separate the runs.
+
+| Load | Build | Accepted/s | p50 | p99 | p99.9 | Maximum | Worst second's p99 |
+|---|---|---|---|---|---|---|---|
+| fix:1000:100000:2 | Old | 91,977; 98,360; 101,462 | 327; 33; 36 | Late; 2,041; 3,121 | Late; 2,869; 3,451 | Late; 3,049; 3,545 | Late; 2,777; 3,402 |
+| | New | 92,770; 100,137; 99,273 | 432; 6.0; 30 | Late; 97; 2,074 | Late; 202; 2,341 | Late; 243; 2,488 | Late; 186; 2,304 |
+| http:1000:50000:2 | Old | 40,109; 50,005; 50,104 | 2,390; 7.5; 7.1 | Late; 50; 46 | Late; 84; 77 | Late; 152; 130 | Late; 71; 60 |
+| | New | 51,569; 48,255; 50,356 | 4.4; 74; 14 | 400; 450; 124 | 667; 654; 246 | 949; 792; 500 | 614; 563; 204 |
+| fix:10000:50000:2 | New | 50,010; 49,849; 50,459 | 120; 38; 58 | 227; 160; 177 | 238; 168; 183 | 317; 178; 190 | 237; 167; 183 |
+| fix:1000:170000:4 | New | 169,788; 169,405; 169,746 | 26; 14; 19 | 303; 249; 312 | 515; 711; 530 | 561; 766; 642 | 498; 606; 440 |
+| fix:1000:70000:2 | New, first and third | 69,680; 70,060 | 18; 14 | 87; 51 | 125; 89 | 151; 99 | 114; 78 |
+| fix:10000:400000:2 | New, second | 136,538 | Late | | | | |
+
+**HTTP was slower than the old build in two of the three pairs, and the cause is not known.** That build also had no uncommon traps, because the log of
+compilations showed that the first real request, and then the first queue, discard the compiled request path. That was removed again, after one pair on the Xeon
+(`SERVER_CORES=3` on tmpfs, 4 s after 8 s) with a load average of about 30:
+
+| Load | Without traps: p50, p99, cores | With them |
+|---|---|---|
+| http:1000:50000:2 | 2.9, 28, 1.61 | 1.6, 22, 1.54 |
+| fix:10000:50000:2 | 1.1, 17, 1.75 | 1.2, 13, 1.75 |
+
+So the traps explain little of the EPYC's figures. Besides the host, the suspects are the short time slice and the end of spinning: both add wake-ups, which are dearer on
+a contended host. Under HTTP on the Xeon, the gateway took 1.4 to 1.6 cores, against 1.7 for the old build, which spun.
+
+No p99 target is met. What stands in the way is 20 us of CPU time per FIX request, of which the kernel has a third, and 29 to 37 us per HTTP request. Untried: io_uring, a
+warm-up that covers the cluster session and the feed, and a poller with timeouts below 1 ms, whose helper thread takes up to 0.11 cores.

@@ -35,6 +35,16 @@ The requests' p99 in ms, of every run. The readers share the load's four cores, 
 With one shared scan, 200 readers fell behind at their start. Each then scanned by itself, which saturated the sequencer's background core, so they got
 33,000 of 400,000 records a second and never caught up. Backfills, and gateways more than 8,000,000 records behind, still scan by themselves.
 
+A waiting gateway also made each reply replica send each round's decisions at once, to each sequencer, although the scan polls only every 2 ms. For gateways, the replicas now
+collect them for 2 ms, and a gateway that follows no client asks for none. The two builds differ only in that deferral, and each ran 0, 20, 0 and 20 readers for 5 s after 3 s:
+
+| Deferral | Datagrams that the servers received, in millions: no reader; 20 readers | p99: no reader; 20 readers |
+|---|---|---|
+| None | 1.70, 1.85; 2.06, 2.02 | 2.6, 3.7; 2.8, 4.4 |
+| **2 ms** | 1.70, 1.75; 1.72, 1.68 | 2.7, 2.7; 2.9, 3.9 |
+
+The readers' datagrams are gone. Two runs do not show whether the p99 has gained, and the readers again shared the load's cores.
+
 ## What is stored
 
 One ring of events in a mapped file. Each event has its order's whole state, so there is no snapshot: an index of names is rebuilt by one

@@ -3,7 +3,7 @@
 The product's checkers were written beside the code that they check, and its fault tests run on one
 machine or in the simulator. So a model that wrote none of that code listed the promises
 ([docs/concepts/guarantees.md](../docs/concepts/guarantees.md)), wrote [its own recorder and checker](../testing/verification/README.md),
-and ran them on separate machines.
+and ran them on separate machines. The [last section](#features-under-load) has the runs of the current build's features.
 
 ## Method
 
@@ -603,3 +603,77 @@ The schedules, limits, load and seeds were unchanged, and every answer was right
 
 Runs 38 and 39 led to the [faster refill, and to the end of a cold start's second load](rejoin-at-peak.md), which had caused the peak of run 39. An order's row grew from 80 to 96 bytes after run 38, and the check allows 90 with its index.
 A `dedicated` sequencer keeps the 370 to 400 MiB that its warm-up reached.
+
+## Features under load
+
+The earlier checks knew neither the broker's rules nor splits, upgrades, rotations and switchovers, and ran at 75,000 requests/s. So a model that had
+written none of the product wrote [`check_features.py`](../testing/verification/README.md#features) from the manual. `bench` sends the bulk and checks its own answers.
+**The independent model checks only the 1,500 requests/s of its own clients,** and their retries: 130,000 to 220,000 audit rows a run. Python could not model all 400,000/s.
+
+### The final runs, of `89f189ac`
+
+Each ran once, at 400,000 requests/s. The four or seven machines shared 16 cores and one disk, with the `shared` profile and so without a warm-up.
+Other checks overloaded the host's remaining cores. **These runs therefore judge the answers, and do not decide the time bounds.** The last two columns are those of `bench`.
+
+| Scenario | Seed | Traffic | Requests | Result | Refused | Longest delay, ms |
+|---|--:|---|--:|---|--:|--:|
+| `split` | 21 | Standard | 30,000,000 | Pass | 0 | 466 |
+| `upgrade` | 22 | Standard | 28,000,000 | Pass | 0 | 421 |
+| `switchover` | 23 | Standard | 20,000,000 | Pass | 586,565 `overloaded` | Over 1,600 |
+| `date` | 24 | Standard | 18,000,000 | Pass | 0 | 604 |
+| `rotation` | 25 | Brokerage | 20,000,000 | **Fail: it outlasted its load.** Every answer was right | 571,201 `overloaded` | Over 1,200 |
+| `outages` | 26 | Standard | 28,000,000 | Pass | 11,407,245 `unavailable`, with seven outages | Not measured |
+| `failovers` | 27 | Brokerage | 22,000,000 | Pass | 0 | 672 |
+
+Both faults of `rotation` fell into the load, but the kill of a gateway came in its last second. The scenario had been shortened from 60 to 50 s, and has its 60 s
+again. It was not repeated. The refusals of `switchover` began before its first fault. Those of `rotation` were not traced; an earlier run had none.
+
+| Other check of that commit | Result |
+|---|---|
+| `check_interfaces.py`, seeds 4101, 4102 and 4103 | All pass |
+| `split` with brokerage traffic at 20,000/s and seed 5, which had crashed a gateway | Pass. Its check was cut off by a timeout, and run again on the same record |
+| The data of 0.1.0, 0.2.0 and 0.3.0 | All pass |
+| The backups of 0.2.0 and 0.3.0 | Both pass |
+
+Each release decided three days of requests, and was killed under load with over 6,000 unanswered. The new build was killed in its first start. The
+320,900 requests were then retried with their day number (exit code 2), an earlier date, the upgrade date and no date, and those of FIX as resends. No decided one was executed
+again, and all 60,000 accounts equalled a model's, also after a further kill. That script needs the releases' builds, so it is not in the project.
+For 0.1.0 and 0.2.0 it retries the first day only under an earlier date. An earlier run confirmed the README's known issue: under the upgrade date, all 40,100 requests of that day of 0.2.0 were executed again.
+
+### Findings
+
+| Build | Finding | End |
+|---|---|---|
+| `5c76bcc3` | After an outage, a FIX request overtook about 200 of its session's pending ones. A cancel could so precede its order | Fixed in `284ffa1a`. No later run has it, but it is a race, which only one of two earlier runs with an outage had |
+| `d903d8c3` | [A drop copy crashed its gateway](bugs/bug-stale-client-offset.md) | Fixed in `d9bc2186`, by the tester |
+| `5c76bcc3` | An undated retry of a request whose date was dropped is executed again | By design, since its key differs. The manual did not say so |
+| `5c76bcc3` | The next date displaces the oldest only once it has started; a list of one page is not read at one instant; HTTP refuses `reject_subject` `unspecified` | Errors of the manual |
+
+The model of the trading rules agreed with the product from its first run on.
+
+### Earlier runs
+
+| Build | Runs | Results |
+|---|---|---|
+| `5c76bcc3` | Six at 10,000/s, whose kills and pauses had no effect | The FIX order above, after a stall of 4 s that the shared disk probably caused. Otherwise mistakes of the checker |
+| `5c76bcc3` | `outages` and `split` at 10,000/s | Right answers. Both outlasted their load on an overloaded host |
+| `5c76bcc3` | `failovers` at 400,000/s, `--dedicated` | Pass, with 1,007,735 refusals and delays of 2.6 s. They began before the first fault, and the clients shared 4 cores |
+| `5ce82654` | `outages`, `upgrade` and `rotation` at 5,000/s; `split` at 400,000/s; the three releases | `rotation` never retired the old keys, because the operator kept using one, as documented. The others pass; `split` had 271,707 refusals |
+| `f78aed20` | `switchover` and `date` at 5,000/s; `switchover` at 400,000/s | Pass; the last had 93,126 refusals |
+| `d903d8c3` | `split` and `failovers` at 20,000/s; `rotation` at 400,000/s | The crash in `split`. The others pass |
+| `98034696` | `upgrade` at 400,000/s; `check_interfaces.py`, seed 4000 | Pass |
+
+Four of those passes followed a correction of the checker, which then read the same record again.
+
+### Mistakes in the checker
+
+- It misread the PID files, and ignored the error, so its first kills and pauses did nothing. A fault that signals no process now fails the run.
+- It required a row's time to be within 20 ms of its attempt. A busy leader had stamped a batch 24 ms before a request in it was sent. The check now uses sequence numbers: a
+  decision must follow every one that was received before its attempt.
+- It dropped the oldest date at the change of date. The product does so at the new date's first request, which may be one of `bench`. So the model now also accepts the first `day_expired` after the change as that moment.
+- It expected an ExecutionReport where a rejected replace leaves its order filled. The documented report is an OrderCancelReject.
+- It took a `gateway_rejection` row for a request, and a pending report's UUID for a position.
+- Five scenarios were shortened by 5 to 15 s of load, to fit the final runs. They keep their faults, and still fail if one misses the load, as `rotation` then did.
+
+A second model read the changes of the time, the date, the reject and the durations, and found none that hides a broken promise. The unit test plants 24 errors in a small record.
+The first 23 were also planted in the record of the `--dedicated` run, before those changes, and each was reported as its kind.

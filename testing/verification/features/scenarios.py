@@ -261,6 +261,6 @@ SCENARIOS = {
     "date": Scenario(run_date_change, "standard", 45, boundary_delay_seconds=60),
     "split": Scenario(run_split, "standard", 75),
     "upgrade": Scenario(run_upgrade, "standard", 70, build_next_version),
-    "rotation": Scenario(run_rotations, "brokerage", 50),
+    "rotation": Scenario(run_rotations, "brokerage", 60),
     "switchover": Scenario(run_switchovers, "standard", 50, create_standby),
 }

@@ -613,7 +613,7 @@ written none of the product wrote [`check_features.py`](../testing/verification/
 ### The final runs, of `89f189ac`
 
 Each ran once, at 400,000 requests/s. The four or seven machines shared 16 cores and one disk, with the `shared` profile and so without a warm-up.
-Other checks overloaded the host's remaining cores. **These runs therefore judge the answers, and do not decide the time bounds.** The last two columns are those of `bench`.
+Other checks overloaded the host's remaining cores, and until `outages` one of those 16. **These runs therefore judge the answers, and do not decide the time bounds.** The last two columns are those of `bench`.
 
 | Scenario | Seed | Traffic | Requests | Result | Refused | Longest delay, ms |
 |---|--:|---|--:|---|--:|--:|

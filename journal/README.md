@@ -170,3 +170,4 @@ and [bugs](bugs/README.md) follow the decisions.
 - [Performance of `4346c72`](performance-4346c72.md)
 - [Where the time went at `078302f7`](performance-078302f7.md)
 - [Where the time went at `29cae89c`](performance-29cae89c.md)
+- [Where the time went at `fe40129b`](performance-fe40129b.md)

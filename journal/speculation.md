@@ -17,7 +17,7 @@ memory** survives every single fault, exactly as in Viewstamped Replication with
 | `LogWitness` | It stores and contradicts by committed entries only. An order or risk replica confirms a log only if that also has its newest speculative entry |
 | A lost entry | The sequencer that still runs withdraws it. Two senders then outvote the replica, as after a wrong computation. No new recovery path exists |
 
-The price is seven more datagrams per round, so machines with more than two nodes per core do not speculate, and none does [at 1,400,000/s or more](where-the-time-goes.md#at-saturation). And when two sequencers fail within one write, the outage
+The price is seven more datagrams per round, so machines with more than two nodes per core do not speculate, and none does [at 1,400,000/s or more](performance-fe40129b.md#at-saturation). And when two sequencers fail within one write, the outage
 includes a reload of the stages.
 
 ## Options

@@ -2,12 +2,17 @@ package dev.orderpipe.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.orderpipe.consensus.recovery.WitnessCheck;
 import dev.orderpipe.consensus.recovery.WitnessReports;
+import dev.orderpipe.consensus.recovery.WitnessRequirement;
 import dev.orderpipe.consensus.recovery.WitnessResponse;
 import dev.orderpipe.consensus.state.MemberContext;
 import dev.orderpipe.io.Invariants;
+import dev.orderpipe.protocol.Buffer;
 import dev.orderpipe.protocol.NodeId;
 import dev.orderpipe.protocol.Role;
+import dev.orderpipe.protocol.witness.WitnessResponseDecoder;
+import dev.orderpipe.protocol.witness.WitnessResponseEncoder;
 import dev.orderpipe.simulatedio.KnownIssue;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -43,6 +48,32 @@ class WitnessComparisonTest extends GroupScenario {
     assertThat(isContradiction(group.history.getDigest(OLD_INDEX) + 1))
         .as("detects the trimmed entry")
         .isTrue();
+  }
+
+  /** The test never calls {@code doWork}, because a busy leader has no tick. */
+  @Test
+  void readsTheEntryOfAStaleWitnessWithoutATick() throws IOException {
+    reopenLongLog(TestGroup.NO_SNAPSHOTS);
+    WitnessCheck check = new WitnessCheck(context);
+    check.requireWitnesses();
+    int length = WitnessResponseEncoder.BLOCK_LENGTH;
+    for (NodeId replica : NodeId.ALL.subList(NodeId.GROUP_SIZE, NodeId.COUNT)) {
+      Buffer message = new Buffer(length);
+      new WitnessResponseEncoder()
+          .wrap(message, 0)
+          .logIndex(OLD_INDEX)
+          .logDigest(group.history.getDigest(OLD_INDEX) + 1)
+          .staleToken(1);
+      check.onResponse(
+          replica,
+          new WitnessResponseDecoder()
+              .wrap(message, 0, length, WitnessResponseDecoder.SCHEMA_VERSION));
+    }
+    assertThat(check.acceptsLog(WitnessRequirement.NONE)).isTrue();
+
+    group.runForMillis(100);
+
+    assertThat(check.acceptsLog(WitnessRequirement.NONE)).isFalse();
   }
 
   private void reopenLongLog(int snapshotInterval) throws IOException {

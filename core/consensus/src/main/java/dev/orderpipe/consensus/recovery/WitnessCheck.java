@@ -76,6 +76,10 @@ public final class WitnessCheck {
       return;
     }
     reports.recordReport(replica, response);
+    if (!response.isCurrent()) {
+      // Under load no tick is due, and the replica stays stale until this read has completed.
+      reports.startRead(replica.index());
+    }
     if (message.nonce() == nonce) {
       WitnessResponse earlier = responses[replica.index()];
       responses[replica.index()] =

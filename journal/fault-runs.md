@@ -202,3 +202,48 @@ accounts to the same cluster. No partition lost more than one machine at a time.
 - The replicas' digests, sampled through `status`, agreed at all 428,649 positions that two or more reported.
   Every node of the final cluster took part.
 - `status` took 1.5 to 4.5 s on the operator's machine. It took up to 12 s while that machine also sent load.
+
+## The manual's figures at `5c76bcc3`
+
+### Faults of one machine
+
+    export FAULT_SECONDS=2 RECOVERY_SECONDS=2 WARMUP_SECONDS=3    # as root
+    RESTART_SECONDS=0 benchmarks/run-leader-faults 3 4 'flap delay20 disk hog jitter pause kill'
+    RESTART_SECONDS=9 benchmarks/run-leader-faults 3 4 'none follower-pause-machine pause-replicas follower-kill-machine pause-machine kill-machine'
+
+Each cell lists two runs on three [emulated 4-core servers](../docs/reference/performance.md) at 400,000 requests/s. Other work kept the host's remaining cores busy. In the first run
+it also shared the disk, and the second had its data on tmpfs. No request was refused. Bold figures miss their target.
+
+| Fault of the leader | New view after, ms | Longest delay, ms | Target |
+|---|---|---|---|
+| Killed | 20, 20 | 22, 26 | 30 ms |
+| Paused | 20, 19 | 27, **33** | 30 ms |
+| Its machine is killed | 19, 27 | 27, **78** | 30 ms |
+| Its machine is paused | 21, 58 | **37**, **281** | 30 ms |
+| Its packets leave 20 ms late | 230, 182 | 206, 32 | A new view in 2 s |
+| Its packets leave 0 to 60 ms late | 271, 288 | 129, 138 | The same |
+| 16 busy processes on its cores | 203, 243 | 45, 29 | The same |
+| A slow disk | 790 | 80 | The same |
+| Its link to the gateways flaps | None | 58, 56 | They stay on a working path |
+
+The times to a new view include the start of the fault's command.
+
+| Worst second's p99, ms; the target is 3 | During the fault | While the nodes return |
+|---|---|---|
+| No fault | 3.3, 26 | 5.8, 24 |
+| A follower's machine is killed | 18, 6.7 | 21, 34 |
+| A follower's machine is paused | 9.1, 42 | 152, 13 |
+| One replica of each stage is paused, on three machines | 6.0, 12 | 12, 24 |
+
+On separate 4-core VMs that this rate nearly saturates, a second's p99 is 11 to 20 ms. There, two runs gave longest
+delays of 54 and 49 ms for a killed leader, and 59 and 81 ms for a paused one. **One of those runs refused 9,329
+requests without a fault.** The [journal](slow-leader.md) has all runs.
+
+### Overload
+
+    OVERLOAD_RATE=5400000 benchmarks/run-overload 3 4 'all one'
+
+| Load | Result | Target |
+|---|---|---|
+| 20 gateways offer four to five times the capacity for 10 s; three runs | 940,000 to 1,320,000/s decided; their p99 is 118, 117 and 221 ms; the last run had two view changes | 50 ms |
+| One gateway offers all that its thread can generate | The others' p99 is 10.5, 16.3 and 12.3 ms, without a refusal | 5 ms |

@@ -677,3 +677,21 @@ Four of those passes followed a correction of the checker, which then read the s
 
 A second model read the changes of the time, the date, the reject and the durations, and found none that hides a broken promise. The unit test plants 24 errors in a small record.
 The first 23 were also planted in the record of the `--dedicated` run, before those changes, and each was reported as its kind.
+
+## The fixed schedule on `89f189ac`
+
+One run, with the documented commands and unchanged limits, timing, load and seed: `dedicated`, 4 cores per server, on 16 cores of the Xeon VM. Builds and tests kept its other cores at a load average of
+up to 142. **`run_schedule.py`, `check.py` and `check_memory.py` all passed,** with 33,935,179 decisions, 558 account samples and 11,714 digests.
+[Two changes](rejoin-at-peak.md#why-the-fixed-schedule-failed-on-time) preceded it, one of them in the emulation, and four runs of 70 s: the first two had stalls of over 100 ms, and the fourth exceeded the [memory limit](bugs/bug-sequencer-memory.md#the-longer-warm-up).
+
+| | Measured | Limit |
+|---|--:|--:|
+| Longest delay where no pause is permitted | 23 ms | 100 ms |
+| Longest delay from one machine's fault; from all links' | 52; 122 ms | 1 s |
+| All active after `kill-machine`; `power-loss` | 5.6, 7.6; 5.9, 9.3 s | 11; 11, 17 s |
+| After `empty-disk`; `old-disk`; `power-loss-all` | 10.6; 11.1; 6.4 s | 24; 22; 11 s |
+| Latest step | 0.04 s | 1.5 s |
+| Sequencers' peaks; the risk replicas' highest | 350, 356, 429; 1,363 MiB | 430; 1,474 MiB |
+
+That build still had the [stale witnesses](bugs/bug-stale-witness-under-load.md), which this rate does not expose. The schedule was not repeated after their fix.
+**The random schedule was not run,** because that bug took its time.

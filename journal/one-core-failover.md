@@ -1,6 +1,6 @@
 # Failover on one-core machines
 
-A failover may delay a request by at most 1 s, and must refuse none. [The manual](../docs/reference/faults.md#a-fleet-of-one-core-machines) has the
+A failover may delay a request by at most 1 s, and must refuse none. [Another entry](fleet-failover.md) has the
 current figures. All machines were VMs on shared hosts, whose speeds differ by up to a factor of two, with a tunnelled
 network that runs on the VM's own core. Each figure is one run unless it lists more.
 

@@ -204,3 +204,12 @@ When all three machines restarted, the partition was available after 7.3 s. A le
 | The AOT cache with method profiles | Not tried again: it failed [three](jvm-options.md#start-up) [times](warm-up.md#the-aot-cache-again) [before](restart-compilation.md#failures). It holds no compiled code |
 | The load's four threads contend on C1's profile counters | True if C2 never runs: 204 CPU seconds instead of 2.7. But beside three busy processes, four threads took 2.4 and 2.6 s, two 2.1 and 2.3, and one 2.1 and 2.3. Four are faster on free cores, so they stay |
 | Start the sequencer and the reply replica last, which spares their share of the stream | Not built. By the formula it gains about 1 s, and the log would stay longer without its third copy |
+
+## Durations at `89f189ac`
+
+[The manual](../docs/reference/faults.md#restarts) has them, from one run each on tmpfs. During the first three, a checker's 32 processes shared one of the generator's four cores by mistake, which may have raised the p99.
+After the kill, the order replica was loaded after 3.9 s, and then needed 9 s on its share of the machine. With empty disks it was loaded after 11.3 s, and needed 2.1 s, because the other nodes had finished.
+Equal totals from such different orders confirm that only the sum of the work matters.
+With 40,000,000 orders, the risk tables were loaded after 9.0 s, and everything else after 3.0 s. The load takes 0.16 s per million rows, so 5 s needs rows that are mapped instead of decoded.
+
+A failover's longest delay is 3 to 27 ms above the time to the new view, which is 19 to 28 ms, in six of seven cases. Pauses cost more than kills, which was not traced.

@@ -88,6 +88,7 @@ Each entry has a bug's cause, its fix and its test. The manual lists those that 
 - [A subscriber resumed at a position of a lost history](bug-feed-lost-position.md)
 - [A subscriber without a position could not start](bug-feed-oldest-position.md)
 - [A waiting `replace` starved another](bug-concurrent-replace.md)
+- [After a restart at peak load, the leader's machine had no failover](bug-stale-witness-under-load.md)
 - [A witness that returned late was not compared](bug-late-witness.md)
 - [A wrong clock closed the day](bug-clock-closes-day.md)
 - [After a clock step, a FIX order was executed twice, or rejected although it was executed](bug-fix-clock-steps.md)

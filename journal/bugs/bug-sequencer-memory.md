@@ -49,3 +49,5 @@ In the first 70 s of the fixed schedule, the peaks fell from 400 to 405 MiB to 3
 
 The [warm-up of 40 s](../slow-seconds.md#the-first-seconds-and-the-checkpoints-in-040) undid that: 425, 458 and 464 MiB, all before any load. The peak grew steadily, by about 3.5 MiB per second, from 346 to 376 MiB after 14 s.
 So a sequencer still stops after 14 s, and only the replicas take 40. Its per-round code is then compiled under load, as before. Restarting the private pipeline every few seconds might give both, and was not tried.
+
+The whole schedule then passed with **429 of 430 MiB**, in the sequencer that had run since its warm-up: 392 before the load, 409 after 92 s and 429 after 129 s. Another run may fail. The later growth was not traced.

@@ -11,6 +11,6 @@ A kill would have had the same effect, until the leader's machine returned. Noth
 
 **Wrong guess:** the restarted replicas had not caught up. That causes equal refusals, and did on an overloaded host, but with a new view.
 
-**Fix.** A stale report starts the read itself.
+**Fix.** A stale report starts the read itself. One run of the same scenario then had three such pauses, with new views after 27 to 38 ms and no refusal.
 
 **Test.** `WitnessComparisonTest.readsTheEntryOfAStaleWitnessWithoutATick`.

@@ -109,3 +109,9 @@ but nothing would reveal the next. For the start alone, the cache saves 12%. It 
 - **A request** takes about 4 us of a server under C1, and has no dominant method.
 - **A node's start** takes 0.7 to 1.3 CPU seconds, with a flat profile. The warm-up and the 20 s of `up` on larger servers are unchanged.
 - **Remote datagrams** rose by about 30% per second with the shorter rounds, by count. Where a tunnel makes them expensive, the round interval must adapt. That was only simulated.
+
+## Eight partitions
+
+One run of `RATES='150000 200000 230000 265000 300000' benchmarks/run-scaling 1 8` on `8c9530f9`, on a 32-core EPYC VM whose processors waited 1,450 s for the host in 268 s.
+One partition held 200,000 requests/s at a p99 of 30 ms, and had 51 ms at 230,000. Eight refused over 1% at every rate, from 1,200,000/s on. The host granted the VM about
+eight cores on average, and this run needs 32, so it says little about the product. On [separate machines](fleet.md), four partitions first refused at 100,000/s each, and 150 at 47,000/s each.

@@ -203,3 +203,11 @@ a contended host. Under HTTP on the Xeon, the gateway took 1.4 to 1.6 cores, aga
 
 No p99 target is met. What stands in the way is 20 us of CPU time per FIX request, of which the kernel has a third, and 29 to 37 us per HTTP request. Untried: io_uring, a
 warm-up that covers the cluster session and the feed, and a poller with timeouts below 1 ms, whose helper thread takes up to 0.11 cores.
+
+**HTTP once more,** `5c76bcc3` and `8c9530f9` in turn, at 50,000/s on a host that was contended again. At equal waits the builds accept the same rate, so this shows no regression in
+capacity. It cannot compare their latencies.
+
+| Build | CPU wait on the host, s | Accepted/s | p99 |
+|---|---|---|---|
+| Old | 209, 152, 144 | 23,221; 31,548; 32,700 | Late in all |
+| New | Not separable from another run; 145, 46 | 22,822; 31,240; 51,318 | Late; late; 277 |

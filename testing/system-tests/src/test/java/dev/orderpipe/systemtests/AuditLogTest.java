@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -199,20 +200,28 @@ class AuditLogTest {
     fixture.advanceDate();
     fixture.awaitStatus(status -> hasWarning(status, "cannot archive its audit files"));
     assertThat(runCommand("status", 1).output()).contains("the audit record is full");
-    assertThat(runCommand("audit --from 1 --account 7", 0).output())
-        .containsSubsequence(",FIRST,", ",CANCEL,");
+    assertThat(exportNamedRows()).containsSubsequence(",FIRST,", ",CANCEL,");
 
     Files.createDirectories(archive);
     fixture.awaitStatus(ClusterStatus::isAvailable);
     runCommand("submit deposit --account 7 --amount 1 --id LAST", 0);
-    assertThat(runCommand("audit --from 1 --account 7", 0).output())
-        .containsSubsequence(",FIRST,", ",CANCEL,", ",LAST,");
+    assertThat(exportNamedRows()).containsSubsequence(",FIRST,", ",CANCEL,", ",LAST,");
     for (String sequencer : SEQUENCERS) {
       assertThat(
               Polling.waitUntil(CommandProcess.TIMEOUT, () -> sumRecordBytes(sequencer) <= 1 << 20))
           .as("the record of %s is within audit_record_mib", sequencer)
           .isTrue();
     }
+  }
+
+  /** Omits the load's rows, because {@code containsSubsequence} takes quadratic time. */
+  private String exportNamedRows() throws Exception {
+    return runCommand("audit --from 1 --account 7", 0)
+        .output()
+        .lines()
+        .filter(
+            row -> row.contains(",FIRST,") || row.contains(",CANCEL,") || row.contains(",LAST,"))
+        .collect(Collectors.joining("\n"));
   }
 
   @Test
